@@ -5,11 +5,15 @@ import { fill, h } from '../lib/dom.js';
 import { counted } from '../lib/format.js';
 import { parseDuration } from '../lib/time.js';
 import { button, segments } from '../lib/widgets.js';
+import { hasRemotes } from '../search/clusters.js';
 import { alertTable, cautions, toSecond } from './table.js';
 import { readTexts, writeTexts } from './texts.js';
 
 /** @import {Alert, Rule} from './table.js' */
 /** @import {Hint} from '../lib/types.js' */
+
+/** @type {Record<string, string>} */
+const placeholders = { every: 'automatic', cluster: 'this one' };
 
 /**
  * @param {Rule} rule a new one has no name
@@ -26,8 +30,8 @@ export function ruleEditor(rule, roles, onSaved, reads) {
     past = chosen;
     preview();
   });
-  const field = (/** @type {'name' | 'over' | 'every' | 'for'} */ name, /** @type {string} */ label) => h('label', {}, label,
-    h('input', { name, value: rule[name], required: name === 'name' || name === 'over', placeholder: name === 'every' && 'automatic', readonly: name === 'name' && exists, autocomplete: 'off' }));
+  const field = (/** @type {'name' | 'over' | 'every' | 'for' | 'cluster'} */ name, /** @type {string} */ label) => h('label', {}, label,
+    h('input', { name, value: rule[name], required: name === 'name' || name === 'over', placeholder: placeholders[name], readonly: name === 'name' && exists, autocomplete: 'off' }));
   const texts = (/** @type {'labels' | 'annotations'} */ name, /** @type {string} */ label, /** @type {string} */ placeholder) => h('label', {}, label,
     h('textarea', { name, rows: 2, placeholder, spellcheck: 'false' }, writeTexts(rule[name])));
   /** @type {HTMLFormElement} */
@@ -38,7 +42,7 @@ export function ruleEditor(rule, roles, onSaved, reads) {
     h('div', 'alert-fields', field('name', 'Name'),
       h('label', {}, 'Role', h('select', { name: 'role', required: true }, reads && h('option', { value: '' }, 'Choose…'),
         (exists ? [rule.role] : roles).map((role) => h('option', { value: role }, role, reads && `, which reads only ${reads[role].join(', ')}`)))),
-      field('over', 'Over the last'), field('every', 'Run every'), field('for', 'Fire after')),
+      field('over', 'Over the last'), field('every', 'Run every'), field('for', 'Fire after'), (rule.cluster || hasRemotes()) && field('cluster', 'Clusters')),
     h('div', 'alert-fields', texts('labels', 'Labels, one a line', 'severity: page'), texts('annotations', 'Annotations, one a line', 'runbook: https://…')),
     h('div', 'inline', h('span', 'inline', button('Preview', preview), range.element), h('button', 'button primary', 'Save rule')),
     failure, outcome);

@@ -6,7 +6,7 @@ import { safeJSON } from '../lib/text.js';
 import { stamp } from '../lib/time.js';
 
 /** @import {Hint} from '../lib/types.js' */
-/** @typedef {{name: string, query: string, over: string, every: string, for: string, role: string, version?: string, labels?: Record<string, string>, annotations?: Record<string, string>}} Rule */
+/** @typedef {{name: string, query: string, over: string, every: string, for: string, role: string, cluster?: string, version?: string, labels?: Record<string, string>, annotations?: Record<string, string>}} Rule */
 /** @typedef {{state: string, labels: Record<string, string>, values?: Record<string, string>, since: string, fired?: string, resolved?: string, link: string}} Alert */
 
 const maxRows = 100;

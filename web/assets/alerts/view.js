@@ -52,7 +52,7 @@ export class AlertsView {
         rule.in_file ? h('span', 'muted', 'In the settings file')
           : [button('Edit', () => this.#edit(rule), { class: 'small' }), button('Remove', () => this.#remove(rule), { class: 'small' })]),
       h('code', {}, rule.query),
-      h('p', 'muted', `Over the last ${rule.over}, every ${rule.every}. Fires ${rule.for === '0s' ? 'at once' : `after ${rule.for}`}. Role: ${rule.role}.`),
+      h('p', 'muted', `Over the last ${rule.over}, every ${rule.every}. Fires ${rule.for === '0s' ? 'at once' : `after ${rule.for}`}. Role: ${rule.role}.${rule.cluster ? ` Clusters: ${rule.cluster}.` : ''}`),
       rule.labels && h('p', 'muted', 'Labels: ', pairs(Object.entries(rule.labels))),
       cautions([rule.error && `The last run failed: ${rule.error}.`, rule.notify_error && `A notice is waiting: ${rule.notify_error}.`], rule.hints),
       alertTable(rule.alerts.filter(({ labels }) => labels.alertname === rule.name)));

@@ -17,7 +17,9 @@ const header = new Header(() => search.redraw());
 /** @type {ClusterView} */
 const cluster = new ClusterView((status) => {
   header.showHealth(status);
-  if (status) search.datasets.offer((status.datasets ?? []).map(({ name }) => name));
+  if (!status) return;
+  search.datasets.offer((status.datasets ?? []).map(({ name }) => name));
+  search.clusters.offer(status);
 });
 const alerts = new AlertsView();
 document.body.append(header.element, ...ignoredNotice(), h('main', {}, search.element, cluster.element, alerts.element));
@@ -28,8 +30,10 @@ function show(changed) {
   fill(/** @type {Element} */ (document.querySelector('title')), onCluster ? 'Cluster · ' : onAlerts ? 'Alerts · ' : state.q && `${state.q} · `, 'Shardlight');
   header.update();
   chosen.dataset = state.dataset;
+  chosen.cluster = state.cluster;
   chosen.subquery_range = state.within;
   search.datasets.update();
+  search.clusters.update();
   search.element.hidden = onCluster || onAlerts;
   alerts.element.hidden = !onAlerts;
   alerts.watch();

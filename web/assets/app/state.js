@@ -1,6 +1,6 @@
 // The view's state, which lives in the URL so that a link reproduces it.
 
-import { reader } from '../lib/session.js';
+import { reader, recallPersonal } from '../lib/session.js';
 import { recall, remember } from '../lib/stored.js';
 
 /**
@@ -8,6 +8,7 @@ import { recall, remember } from '../lib/stored.js';
  * @property {string} view "search", "cluster" or "alerts"
  * @property {string} q
  * @property {string} dataset the datasets to read, with commas between; empty is all that may be read
+ * @property {string} cluster the clusters to read, with commas between, or "*"; empty is this one
  * @property {string} from
  * @property {string} to
  * @property {string} within the range of the query's subqueries, as from/to, if the view is a part of an answer over that range
@@ -29,7 +30,7 @@ import { recall, remember } from '../lib/stored.js';
 
 /** @type {State} */
 const defaults = {
-  view: 'search', q: '', dataset: '', from: '30m', to: '', within: '', counted: '', inexact: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '',
+  view: 'search', q: '', dataset: '', cluster: '', from: '30m', to: '', within: '', counted: '', inexact: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '',
   step: '', compare: '', zone: '', sort: '', line: '', around: '',
 };
 const names = /** @type {(keyof State)[]} */ (Object.keys(defaults));
@@ -91,6 +92,10 @@ function emptyForeignEntry() {
 
 emptyForeignEntry();
 
+// Only the bare page takes the reader's last choice of clusters, since a link means the same to everybody.
+const [lastClusters] = recallPersonal('clusters', []);
+if (lastClusters && !location.search && !location.hash) history.replaceState(history.state, '', `?${new URLSearchParams({ cluster: lastClusters })}`);
+
 /** Read it freely; change it with go. */
 export const state = fromURL();
 
@@ -126,7 +131,7 @@ export const typedQuery = () => (onShow.query() === state.q.trim() ? {} : { q: o
 function completed(changes) {
   const differs = (/** @type {(keyof State)[]} */ ...some) => some.some((name) => name in changes && changes[name] !== state[name]);
   const isOther = differs('q', 'from', 'to');
-  return { ...(isOther && { within: '' }), ...((isOther || differs('dataset', 'live')) && { counted: '', inexact: '' }), ...changes };
+  return { ...(isOther && { within: '' }), ...((isOther || differs('dataset', 'cluster', 'live')) && { counted: '', inexact: '' }), ...changes };
 }
 
 /**

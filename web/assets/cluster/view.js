@@ -2,7 +2,7 @@
 
 import { ask, Latest, messageOf, pause } from '../lib/api.js';
 import { h, keepingFocus, refill, styled } from '../lib/dom.js';
-import { bytes, counted, groupBy, grouped, shardRanges } from '../lib/format.js';
+import { bytes, counted, elapsed, groupBy, grouped, shardRanges } from '../lib/format.js';
 import { key } from '../search/fanout.js';
 import { badge, banner } from '../search/verdict.js';
 
@@ -104,6 +104,7 @@ export class ClusterView {
         overview(cluster, this.#error !== ''),
         ...cluster.problems.map(({ severity, message, action }) =>
           h('div', `banner ${severity === 'critical' ? 'bad' : severity === 'warning' ? 'caution' : ''}`, h('div', {}, h('strong', {}, message), action && h('p', {}, action)))),
+        remotes(cluster),
         datasets(cluster),
         this.#shards(cluster.shards),
         this.#nodes(cluster),
@@ -198,6 +199,13 @@ function overview(cluster, outdated) {
     ['Healthy shards', `${grouped(healthy)} of ${grouped(shards.length)}`], ['Nodes up', upOf(nodes)], ['Gateways up', upOf(gateways)],
     ['Control up', controller ? upOf(controls) : 'no quorum'], ['Lines are kept', cluster.datasets?.some(({ name }) => name !== 'default') ? 'by dataset' : retention?.replace(/(?<=h)0m0s$|(?<=m)0s$/, '') ?? 'forever'],
   ].map(([label, value]) => h('div', 'tile', h('span', 'muted', label), h('strong', {}, value)))));
+}
+
+/** @param {Cluster} cluster */
+function remotes({ remotes = [] }) {
+  return remotes.length > 0 && h('section', 'card remotes', h('h3', {}, 'Other clusters'), h('table', {}, remotes.map(({ name, reachable, error, shards = 0, round_trip_ms: ms = 0 }) =>
+    h('tr', {}, h('td', {}, h('span', `dot ${reachable ? 'good' : 'bad'}`), ' ', name),
+      h('td', {}, reachable ? 'reachable' : 'unreachable'), h('td', 'muted', reachable ? `${counted(shards, 'shard')}, ${elapsed(ms)} away` : error)))));
 }
 
 /** @param {Cluster} cluster */

@@ -23,7 +23,7 @@ export class Refusal extends Error {
 }
 
 /** What the view has chosen. A read has these parameters, unless it gives its own. */
-export const chosen = { dataset: '', subquery_range: '' };
+export const chosen = { dataset: '', cluster: '', subquery_range: '' };
 
 /**
  * Those of the chosen parameters that an endpoint takes. A gateway refuses any other.
@@ -31,7 +31,7 @@ export const chosen = { dataset: '', subquery_range: '' };
  */
 function chosenFor(endpoint) {
   if (['search', 'overview', 'count', 'stats', 'patterns', 'fields'].includes(endpoint)) return chosen;
-  return endpoint === 'tail' ? { dataset: chosen.dataset } : {};
+  return endpoint === 'tail' ? { dataset: chosen.dataset, cluster: chosen.cluster } : {};
 }
 
 /** Fires "unauthorized" when the gateway wants a token, or a better one. */

@@ -25,10 +25,10 @@ let lastEngineer = recall('engineer', '');
 /** Whose queries these are, until the gateway says otherwise. It is empty if nobody has signed in. */
 export const reader = () => (token ? `token ${digest(token)}` : lastEngineer && `engineer ${lastEngineer}`);
 
-/** @typedef {'history' | 'open-fields'} Personal What is remembered for one reader, and for no longer than their token or sign-in. */
+/** @typedef {'history' | 'open-fields' | 'clusters'} Personal What is remembered for one reader, and for no longer than their token or sign-in. */
 
 export function forgetPersonal() {
-  for (const name of ['history', 'open-fields']) remember(name, null);
+  for (const name of ['history', 'open-fields', 'clusters']) remember(name, null);
 }
 
 /**

@@ -1,7 +1,8 @@
 // The API's shapes. openapi.yaml describes each member.
 
-/** @typedef {{id: string, shard: number, dataset: string, time: string, message: string, fields: Record<string, string>, quoted?: Record<string, string>, quoted_names?: Record<string, string>}} Line */
-/** @typedef {{shard: number, reason: string, doubt?: boolean}} Missing */
+/** @typedef {{id: string, shard: number, dataset: string, cluster?: string, time: string, message: string, fields: Record<string, string>, quoted?: Record<string, string>, quoted_names?: Record<string, string>}} Line */
+/** @typedef {{cluster?: string, shard: number, reason: string, doubt?: boolean}} Missing */
+/** @typedef {{name: string, status: 'complete' | 'partial' | 'busy', answered: number[], missing: Missing[]}} ClusterVerdict */
 /** @typedef {{message: string, query?: string}} Hint */
 /** @typedef {{node: string, start_ms: number, end_ms: number, hedge?: boolean, outcome: string, reason?: string}} Attempt */
 /** @typedef {{shard: number, elapsed_ms: number, lines: number, attempts: Attempt[]}} ShardTrace */
@@ -13,7 +14,7 @@
  *   lines_from_shards: number, hedged?: number[], slow?: number[], path?: Path, shards?: ShardTrace[]}} Stats
  */
 /**
- * @typedef {{status: 'complete' | 'partial' | 'busy', lines: number, answered: number[], missing: Missing[],
+ * @typedef {{status: 'complete' | 'partial' | 'busy', lines: number, answered: number[], missing: Missing[], clusters?: ClusterVerdict[],
  *   from?: string, to?: string, next?: string, more?: boolean, hints?: Hint[], stats: Stats}} Summary
  */
 /** @typedef {{cursor?: string, missing?: Missing[], gaps?: Missing[], behind?: boolean}} Checkpoint */
@@ -40,8 +41,9 @@
  *   diverted?: boolean, arbiter?: string, failures_tolerated?: number, next_copy?: NextCopy}} ShardStatus
  */
 /** @typedef {{severity: string, message: string, action?: string}} Problem */
+/** @typedef {{name: string, reachable: boolean, error?: string, shards?: number, round_trip_ms?: number}} RemoteStatus */
 /**
- * @typedef {{healthy: boolean, controller: string, retention?: string, problems: Problem[], controls: Member[],
+ * @typedef {{name?: string, remotes?: RemoteStatus[], healthy: boolean, controller: string, retention?: string, problems: Problem[], controls: Member[],
  *   archive?: {cold_lines_unknown?: boolean}, datasets?: DatasetStatus[], gateways: Member[], nodes: NodeStatus[], shards: ShardStatus[]}} Cluster
  */
 

@@ -37,7 +37,7 @@ export function termFor(name, value, quoted, quotedName) {
  * @param {Line} line
  * @param {AbortSignal} signal
  */
-export const fetchAgain = ({ id, time, dataset }, signal) => collect('context', { id, time, dataset, before: 0, after: 0 }, signal);
+export const fetchAgain = ({ id, time, dataset, cluster }, signal) => collect('context', { id, time, dataset, cluster, before: 0, after: 0 }, signal);
 
 /**
  * The query for every line that a term on one of this line's fields matches. It keeps the stages that may make the field,

@@ -10,7 +10,7 @@ import { missingList, verdictOf } from '../search/verdict.js';
 import { fetchAgain, queryForAll, scopeFields } from './actions.js';
 import { usualColumns } from './columns.js';
 import { traceFields } from './detail.js';
-import { datesFor, gridFor, renderRow } from './row.js';
+import { datesFor, gridFor, lineKey, renderRow } from './row.js';
 
 /** @import {Line} from '../lib/types.js' */
 /** @import {Highlighter} from '../lib/text.js' */
@@ -23,7 +23,7 @@ const firstLines = 25, moreLines = 100, maxLines = 1000;
  * @param {Line} line
  */
 function withLine(lines, line) {
-  if (lines.some(({ id }) => id === line.id)) return lines;
+  if (lines.some((other) => lineKey(other) === lineKey(line))) return lines;
   const before = lines.filter(({ time, id }) => time < line.time || (time === line.time && id < line.id));
   return lines.toSpliced(before.length, 0, line);
 }
@@ -102,10 +102,12 @@ export class ContextDialog {
     fill(this.#verdict, h('span', 'verdict', h('span', 'spinner'), 'Searching'));
     try {
       const q = name in anchor.fields ? await queryForAll(anchor, name, equals(name, anchor.fields[name], anchor.quoted?.[name]), signal) : '*';
-      const { lines, summary } = await collect('context', { id: anchor.id, time: anchor.time, q, ...this.#wanted, timeout: '5s' }, signal);
+      // A trace may cross clusters, but a host or a service of the same name elsewhere is another one.
+      const cluster = traceFields(anchor).includes(name) ? [state.cluster, anchor.cluster].filter(Boolean).join(',') : anchor.cluster;
+      const { lines, summary } = await collect('context', { id: anchor.id, time: anchor.time, cluster, q, ...this.#wanted, timeout: '5s' }, signal);
       const whole = summary.status === 'complete';
       // An answer leaves out the datasets that the reader has lost, and the line's may be one.
-      const again = !whole || lines.some(({ id }) => id === anchor.id) ? null : await fetchAgain(anchor, signal);
+      const again = !whole || lines.some((line) => lineKey(line) === lineKey(anchor)) ? null : await fetchAgain(anchor, signal);
       const isGone = again?.summary.status === 'complete' && again.lines.length === 0;
       fill(this.#verdict, verdictOf(summary), isGone && h('span', 'caveat', 'The line itself is no longer stored.'), !whole && button('Retry', () => this.#load(grown)),
         summary.status === 'partial' && missingList(summary.missing));
@@ -123,7 +125,7 @@ export class ContextDialog {
   #show(lines, whole, grown) {
     const list = this.#list;
     const columns = usualColumns(lines);
-    const at = lines.findIndex((line) => line.id === this.anchor.id);
+    const at = lines.findIndex((line) => lineKey(line) === lineKey(this.anchor));
     const rows = lines.map((line, i) => {
       const row = renderRow(line, columns, this.highlighter);
       row.ariaSelected = String(i === at);
@@ -133,9 +135,9 @@ export class ContextDialog {
     const { scrollTop, scrollHeight } = list;
     styled(list, { '--grid': gridFor(columns, lines) });
     list.dataset.dates = datesFor(lines);
-    const activeID = (this.#shown[this.#active]?.line ?? this.anchor).id;
+    const active = lineKey(this.#shown[this.#active]?.line ?? this.anchor);
     this.#shown = lines.map((line, i) => ({ line, row: rows[i] }));
-    this.#activate(Math.max(lines.findIndex((line) => line.id === activeID), 0));
+    this.#activate(Math.max(lines.findIndex((line) => lineKey(line) === active), 0));
     const hadFocus = list.contains(document.activeElement);
     keepingFocus(list, () => fill(list,
       this.#edge('before', whole && at < this.#wanted.before), rows, this.#edge('after', whole && lines.length - 1 - at < this.#wanted.after)));

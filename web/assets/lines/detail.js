@@ -139,7 +139,7 @@ export class Detail {
           iconButton('copy', 'Copy the line as JSON', () => copy(safeJSON(line), 'the line'))),
         this.#text('message', line.message, 'full-message'),
         h('dl', 'field-table', Object.keys(line.fields).sort().map((name) => this.#field(line, name))),
-        h('p', 'muted identity', `${line.dataset && line.dataset !== 'default' ? `dataset ${line.dataset} · ` : ''}shard ${line.shard} · ${line.id}`))));
+        h('p', 'muted identity', `${line.cluster ? `cluster ${line.cluster} · ` : ''}${line.dataset && line.dataset !== 'default' ? `dataset ${line.dataset} · ` : ''}shard ${line.shard} · ${line.id}`))));
   }
 
   /**

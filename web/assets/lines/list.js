@@ -4,7 +4,7 @@ import { fill, h, styled } from '../lib/dom.js';
 import { brief, Highlighter } from '../lib/text.js';
 import { iconButton } from '../lib/widgets.js';
 import { columns, guessColumns, toggleColumn } from './columns.js';
-import { datesFor, gridFor, lineRef, parseLineRef, renderRow } from './row.js';
+import { datesFor, gridFor, lineKey, lineRef, parseLineRef, renderRow } from './row.js';
 
 /** @import {Line} from '../lib/types.js' */
 
@@ -20,7 +20,7 @@ const maxSeekLines = 10_000;
  * @param {Line} a
  * @param {Line} b
  */
-const newestFirst = (a, b) => ((a.time === b.time ? a.id < b.id : a.time < b.time) ? 1 : -1);
+const newestFirst = (a, b) => ((a.time === b.time ? lineKey(a) < lineKey(b) : a.time < b.time) ? 1 : -1);
 
 export class LineList {
   /** @type {Line[]} */
@@ -128,8 +128,8 @@ export class LineList {
 
   #approachSought() {
     if (this.#sought === '' || this.element.matches('.stale') || this.lines.length === 0) return;
-    const { id, time } = parseLineRef(this.#sought);
-    const index = this.lines.findIndex((line) => line.id === id);
+    const sought = parseLineRef(this.#sought), { time } = sought;
+    const index = this.lines.findIndex((line) => lineKey(line) === lineKey(sought));
     const [first, last] = [this.lines[0].time, this.lines[this.lines.length - 1].time];
     const furtherOn = first < last ? time >= last : time <= last;
     const readerMoved = this.#top > 0;
@@ -150,7 +150,7 @@ export class LineList {
   step(rows) {
     const { element } = this;
     const height = this.#rowHeight;
-    const current = this.lines.findIndex((line) => line.id === this.#selected);
+    const current = this.lines.findIndex((line) => lineKey(line) === this.#selected);
     const index = current < 0 ? Math.ceil(this.#top / height) : current + rows;
     if (!this.lines[index]) return;
     const room = element.clientHeight - this.#head.offsetHeight - height;
@@ -214,7 +214,7 @@ export class LineList {
       stale.delete(line);
       this.#built.set(line, row);
       row.style.top = `${(first + i) * height}px`;
-      row.ariaSelected = String(line.id === this.#selected);
+      row.ariaSelected = String(lineKey(line) === this.#selected);
       // Rows stay in document order, so that selected text copies in order.
       if (!row.isConnected) previous ? previous.after(row) : this.#rows.prepend(row);
       previous = row;

@@ -28,6 +28,7 @@ export function renderRow(line, columns, highlighter) {
     h('span', 'level', brief(level ?? '', 12)),
     columns.map((name) => h('span', 'cell', highlighter.mark(name, brief(line.fields[name] ?? '', valueLength)))),
     h('span', 'message',
+      line.cluster && h('small', { class: 'origin', title: 'The cluster that has this line' }, line.cluster),
       highlighter.mark('message', brief(first, messageLength)),
       more.length > 0 && h('span', 'more', `+${more.length} ${more.length === 1 ? 'line' : 'lines'}`),
       otherFields(line, columns, highlighter)));
@@ -70,13 +71,19 @@ export function datesFor(lines) {
 }
 
 /**
+ * What tells a line from every other. An ID does so only within one cluster.
+ * @param {{id?: string, cluster?: string}} line
+ */
+export const lineKey = ({ id = '', cluster }) => (cluster ? `${id}_${cluster}` : id);
+
+/**
  * How a URL names a line.
  * @param {Line} line
  */
-export const lineRef = (line) => `${line.time}_${line.id}`;
+export const lineRef = (line) => `${line.time}_${lineKey(line)}`;
 
 /** @param {string} ref */
 export function parseLineRef(ref) {
-  const [time, id] = ref.split('_');
-  return { time, id };
+  const [time, id, ...cluster] = ref.split('_');
+  return { time, id, cluster: cluster.join('_') };
 }

@@ -18,11 +18,11 @@ import { stepMS } from './steps.js';
 const usualRange = '5m';
 
 /**
- * Names the job after its query, datasets and range, so that two alerts in one Prometheus stay apart.
+ * Names the job after its query, datasets, clusters and range, so that two alerts in one Prometheus stay apart.
  * @param {string} q
  * @param {string} from
  */
-const jobName = (q, from) => `logs-${digest(q + state.dataset)}-${from}`;
+const jobName = (q, from) => `logs-${digest(q + state.dataset + state.cluster)}-${from}`;
 
 /**
  * Every text goes in as JSON, which YAML reads as one string whatever it holds.
@@ -40,7 +40,7 @@ function scrapeJob(q, from) {
     metrics_path: ${safeJSON(new URL('api/v1/probe', location.href).pathname)}
     params:
       q: [${safeJSON(q)}]
-${state.dataset && `      dataset: [${safeJSON(state.dataset)}]\n`}      from: [${safeJSON(from)}]
+${state.dataset && `      dataset: [${safeJSON(state.dataset)}]\n`}${state.cluster && `      cluster: [${safeJSON(state.cluster)}]\n`}      from: [${safeJSON(from)}]
       timeout: [${timeoutSeconds * 4 / 5}s]
 ${secure ? `    scheme: https
     authorization: {credentials_file: search.token}
@@ -134,7 +134,7 @@ async function offerRule(q, over) {
   const readable = [...new Set(roles.flatMap(readBy))], chosen = [...new Set(state.dataset.split(/[, ]/).filter(Boolean))];
   const searched = chosen.length > 0 ? chosen : readable;
   const fitting = roles.filter((role) => readBy(role).length === searched.length && searched.every((name) => readBy(role).includes(name)));
-  const rule = { ...newRule, query: q, over }, onSaved = () => go({ view: 'alerts' });
+  const rule = { ...newRule, query: q, over, cluster: state.cluster }, onSaved = () => go({ view: 'alerts' });
   if (fitting.length > 0) return ruleEditor(rule, fitting, onSaved);
   if (chosen.length === 0) return ruleEditor(rule, roles, onSaved, reads);
   return h('p', 'alert-caution', `A rule reads every dataset of its role, and none of your roles reads just ${chosen.join(', ')}. Choose “All datasets”, and put `,

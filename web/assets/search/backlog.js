@@ -26,6 +26,6 @@ export async function searchBacklog(q, from, signal) {
   const now = fixedRange(summary)?.to;
   if (!now) return { lines, leftOut: [], summary };
   const ahead = await newest({ from: now, to: allTime.to }, backlogLines + 1);
-  if (summary.status === 'complete') Object.assign(summary, { status: ahead.summary.status, missing: ahead.summary.missing });
+  if (summary.status === 'complete') Object.assign(summary, { status: ahead.summary.status, missing: ahead.summary.missing, clusters: ahead.summary.clusters });
   return ahead.lines.length > backlogLines ? { lines, leftOut: ahead.lines, summary } : { lines: [...ahead.lines, ...lines], leftOut: [], summary };
 }

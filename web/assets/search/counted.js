@@ -42,10 +42,10 @@ export const linkedGroup = () => new URLSearchParams(location.search).get('group
 
 /** Puts the query for just the lines of that group in the state, before anything is shown. */
 export async function followLinkedGroup() {
-  const { q, from, to, dataset } = state, signal = opening.next();
+  const { q, from, to, dataset, cluster } = state, signal = opening.next();
   try {
     const { exact, strays, exact_caveat: caveat } = await ask('parse', { q, group: linkedGroup() ?? '' });
-    if (!await findsNone(strays, { from, to, dataset }, signal) && state.q === q) state.q = exact;
+    if (!await findsNone(strays, { from, to, dataset, cluster }, signal) && state.q === q) state.q = exact;
     if (caveat) state.inexact = '1';
     history.replaceState(history.state, '', link());
   } catch {
@@ -60,7 +60,7 @@ export async function followLinkedGroup() {
  * @param {Partial<State>} [changes] which may name a part of the range
  */
 export async function openCounted(clicked, whole, narrowing, changes = {}) {
-  const signal = opening.next(), asked = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.live]), before = asked();
+  const signal = opening.next(), asked = () => JSON.stringify([state.q, state.dataset, state.cluster, state.from, state.to, state.live]), before = asked();
   const { from = whole.from, to = whole.to, live = state.live } = changes;
   try {
     const parsed = narrowing || mayHaveSubquery() ? await ask('parse', { q: state.q, ...narrowing }, signal) : {};

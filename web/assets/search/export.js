@@ -1,10 +1,12 @@
 // Saves every match of the range as a file, however few the list has loaded.
 
+import { state } from '../app/state.js';
 import { messageOf, pause, repliesWithin, stream } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
-import { bytes, counted, shardRanges } from '../lib/format.js';
+import { bytes, counted } from '../lib/format.js';
 import { safeJSON, visible } from '../lib/text.js';
 import { button, icon, toast } from '../lib/widgets.js';
+import { spellMissing } from './verdict.js';
 
 /** @import {Line} from '../lib/types.js' */
 
@@ -52,11 +54,12 @@ export async function exportLines(format, params, columns) {
   const progress = h('span', {}, 'Exporting…');
   const box = toast(h('span', 'spinner'), progress, button('Cancel', () => controller.abort(), { class: 'small' }));
   const dismiss = button('Dismiss', () => box.remove(), { class: 'small' });
+  const spans = state.cluster !== '';
   const spell = (/** @type {Line} */ line) => (format === 'jsonl' ? `${safeJSON(line)}\n`
-    : csvRow([line.time, line.fields.level ?? '', ...columns.map((name) => line.fields[name] ?? ''), line.message, safeJSON(line.fields)]));
+    : csvRow([line.time, ...(spans ? [line.cluster ?? ''] : []), line.fields.level ?? '', ...columns.map((name) => line.fields[name] ?? ''), line.message, safeJSON(line.fields)]));
 
   // The byte order mark tells spreadsheets that the text is UTF-8.
-  const parts = [new Blob(format === 'csv' ? ['\ufeff', csvRow(['time', 'level', ...columns, 'message', 'fields'])] : [])];
+  const parts = [new Blob(format === 'csv' ? ['\ufeff', csvRow(['time', ...(spans ? ['shardlight_cluster'] : []), 'level', ...columns, 'message', 'fields'])] : [])];
   let count = 0, size = 0;
   watchGateway(controller, () => count);
   try {
@@ -76,7 +79,7 @@ export async function exportLines(format, params, columns) {
       fill(box, icon('check'), `Exported all ${counted(count, 'line')}`);
       setTimeout(() => box.remove(), 4000);
     } else {
-      fill(box, icon('alert'), `The export is partial: ${counted(count, 'line')}, lacking ${shardRanges(summary.missing.map((m) => m.shard))}.`, dismiss);
+      fill(box, icon('alert'), `The export is partial: ${counted(count, 'line')}, lacking ${spellMissing(summary.missing)}.`, dismiss);
     }
   } catch (error) {
     if (error instanceof DOMException && error.name === 'AbortError') box.remove();

@@ -22,10 +22,11 @@ const longest = (trace) => trace.attempts.reduce((most, attempt) => Math.max(mos
  */
 export function showFanout(summary, page) {
   const { stats, missing } = summary;
+  const missingHere = missing.filter((m) => !m.cluster);
   const traces = stats.shards ?? [];
-  const absent = new Set(missing.filter((m) => !m.doubt).map((m) => m.shard)), hedged = new Set(stats.hedged), slow = new Set(stats.slow);
+  const absent = new Set(missingHere.filter((m) => !m.doubt).map((m) => m.shard)), hedged = new Set(stats.hedged), slow = new Set(stats.slow);
   const kindOf = (/** @type {number} */ shard) => (absent.has(shard) ? 'missing' : hedged.has(shard) ? 'hedged' : slow.has(shard) ? 'slow' : 'prompt');
-  const shards = [...summary.answered, ...missing.map((m) => m.shard)].sort((a, b) => a - b);
+  const shards = [...summary.answered, ...missingHere.map((m) => m.shard)].sort((a, b) => a - b);
   const times = new Map(traces.map((trace) => [trace.shard, `, ${elapsed(longest(trace))}`]));
   const eventful = (/** @type {ShardTrace} */ trace) => Number(kindOf(trace.shard) !== 'prompt');
   const shown = traces.toSorted((a, b) => eventful(b) - eventful(a) || longest(b) - longest(a)).slice(0, maxTimelines);
@@ -38,8 +39,8 @@ export function showFanout(summary, page) {
       ['Lines moved', grouped(stats.lines_from_shards)], ['Bytes moved', bytes(stats.bytes_from_shards)],
     ].map(([label, value]) => h('div', 'tile', h('span', 'muted', label), h('strong', {}, value)))),
     stats.path && criticalPath(stats.path, stats.elapsed_ms),
-    h('section', {},
-      h('h3', {}, counted(shards.length, 'shard'), key(['prompt', 'slow', 'hedged', 'missing'].map((kind) =>
+    shards.length > 0 && h('section', {},
+      h('h3', {}, `${counted(shards.length, 'shard')}${summary.clusters ? ' of this cluster' : ''}`, key(['prompt', 'slow', 'hedged', 'missing'].map((kind) =>
         [kind, `${kind} ${grouped(shards.filter((shard) => kindOf(shard) === kind).length)}`]))),
       h('div', `shard-grid ${shards.length > 64 ? 'dense' : ''}`, shards.map((shard) =>
         h('span', { class: `shard is-${kindOf(shard)}`, title: `Shard ${shard}: ${kindOf(shard)}${times.get(shard) ?? ''}` }, String(shard))))),

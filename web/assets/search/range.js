@@ -1,6 +1,7 @@
 // Fixes a relative time range, so that everything about one answer covers the same lines.
 
 import { between, second } from '../lib/time.js';
+import { answeredShards } from './verdict.js';
 
 /** @import {Range} from '../lib/time.js' */
 
@@ -37,4 +38,4 @@ export function withoutLinesInFlight({ from, to }, newest) {
  * @param {import('../lib/types.js').Summary | null | undefined} summary
  * @returns {import('../lib/time.js').Range | undefined}
  */
-export const fixedRange = (summary) => (summary?.from && summary.to && summary.answered.length > 0 ? { from: summary.from, to: summary.to } : undefined);
+export const fixedRange = (summary) => (summary?.from && summary.to && answeredShards(summary) > 0 ? { from: summary.from, to: summary.to } : undefined);

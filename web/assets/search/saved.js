@@ -10,7 +10,7 @@ import { columns } from '../lines/columns.js';
 import { stepMS, zoneOfStep } from './steps.js';
 
 /**
- * @typedef {{role?: string, name: string, query?: string, from?: string, to?: string, datasets?: string[],
+ * @typedef {{role?: string, name: string, query?: string, from?: string, to?: string, datasets?: string[], cluster?: string,
  *   step?: string, compare?: string, zone?: string, show?: string, first?: string, sort?: string, columns?: string, auto_step?: boolean,
  *   version?: string, saved_by?: string, saved_at?: string}} SavedSearch
  */
@@ -20,7 +20,7 @@ import { stepMS, zoneOfStep } from './steps.js';
 /** @param {Opener} onOpen */
 export const savedButton = (onOpen) => button('Saved', () => new SavedDialog(onOpen), { icon: 'bookmark', class: 'collapses', title: 'Save this search, or open one (s)' });
 
-/** What is in the box, with the view's range and datasets. */
+/** What is in the box, with the view's range, datasets and clusters. */
 async function question() {
   if (state.within && !('q' in typedQuery())) throw new Error('A saved search cannot keep the range of this subquery. Use “Copy link”, or save the search that this came from.');
   const query = onShow.query() || '*', { stats } = await ask('parse', { q: query }), step = stats ? stepMS() : 0;
@@ -28,12 +28,12 @@ async function question() {
   const layout = stats ? { step: isAuto ? `${step / 1000}s` : step ? state.step : '', auto_step: isAuto || undefined, compare: state.compare, zone: zoneOfStep(step) }
     : { show, compare: show && state.compare, first: state.first === 'oldest' ? 'oldest' : '', columns: state.columns ? JSON.stringify(columns()) : undefined };
   const sort = !('q' in typedQuery()) && state.sort || undefined;
-  return { query, from: state.from, to: state.to, datasets: state.dataset.split(',').filter(Boolean), sort, ...layout };
+  return { query, from: state.from, to: state.to, datasets: state.dataset.split(',').filter(Boolean), cluster: state.cluster || undefined, sort, ...layout };
 }
 
 /** @param {SavedSearch} search */
-const viewOf = ({ query = '', from = '30m', to = '', datasets = [], step = '', auto_step, compare = '', zone = '', show = '', first = 'newest', sort = '', columns = '' }) => ({
-  q: query, from, to: to === 'now' ? '' : to, dataset: datasets.join(','), within: '', counted: '', inexact: '',
+const viewOf = ({ query = '', from = '30m', to = '', datasets = [], cluster = '', step = '', auto_step, compare = '', zone = '', show = '', first = 'newest', sort = '', columns = '' }) => ({
+  q: query, from, to: to === 'now' ? '' : to, dataset: datasets.join(','), cluster, within: '', counted: '', inexact: '',
   step: auto_step ? 'auto' : step, compare, zone, sort, columns, first, show, live: '', line: '', around: '',
 });
 
@@ -128,7 +128,8 @@ class SavedDialog {
       action('Replace', h('span', {}, 'With the search on show?'), async () => tell('searches', { ...await question(), role, name, version })),
       action('Delete', h('span', {}, 'For everybody?'), () => tell('searches/delete', search)));
     const facts = [
-      describeRange(view), view.dataset && `in ${view.dataset}`, view.step && (view.step === 'auto' ? 'over time' : `by ${view.step}`), view.compare && `beside ${view.compare} earlier`,
+      describeRange(view), view.dataset && `in ${view.dataset}`, view.cluster && `on ${view.cluster === '*' ? 'all clusters' : view.cluster}`,
+      view.step && (view.step === 'auto' ? 'over time' : `by ${view.step}`), view.compare && `beside ${view.compare} earlier`,
       !this.#sharing.hidden && `for ${role}`, `saved ${search.saved_by ? `by ${search.saved_by}, ` : ''}${spellBound(search.saved_at ?? '')}`,
     ];
     return h('li', {}, h('a', { href: link(view), onclick: open },

@@ -9,6 +9,7 @@ import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
 import { between, resolve, stamp } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
+import { lineKey } from '../lines/row.js';
 import { searchBacklog } from './backlog.js';
 import { fixedRange } from './range.js';
 import { badge, banner, missingList } from './verdict.js';
@@ -81,7 +82,7 @@ export class Tail {
   #trouble = '';
   /** @type {Missing[]} */
   #missing = [];
-  /** The latest gap of each shard. @type {Map<number, Missing>} */
+  /** The latest gap of each shard. @type {Map<string, Missing>} */
   #gaps = new Map();
   #lastGap = 0;
   #received = 0;
@@ -187,13 +188,13 @@ export class Tail {
     this.#offset = clockOffset();
     const { lines, leftOut, summary } = await searchBacklog(this.#q, state.from, signal);
     const shown = new Set();
-    const backlog = lines.filter((line) => !shown.has(line.id) && shown.add(line.id));
+    const backlog = lines.filter((line) => !shown.has(lineKey(line)) && shown.add(lineKey(line)));
     this.backlogSummary = summary;
     this.#ahead = Date.parse(fixedRange(summary)?.to ?? '') - asked;
     this.#allowanceMS = Math.max(Date.now() - asked, leastAllowanceMS);
-    this.#leftOut = new Set(leftOut.map((line) => line.id));
+    this.#leftOut = new Set(leftOut.map((line) => lineKey(line)));
     this.#manyAhead = leftOut.length > 0;
-    this.#backlog = new Set(backlog.map((line) => line.id));
+    this.#backlog = new Set(backlog.map((line) => lineKey(line)));
     this.list.append(backlog);
     this.#unsettled = this.list.lines.length;
     this.#seeded = true;
@@ -255,7 +256,7 @@ export class Tail {
     const present = this.#manyAhead && !this.#caughtUp ? Date.now() + this.#ahead + maxStepMS : Infinity;
     const goesBeneath = (/** @type {Line} */ line) => present < Infinity && Date.parse(line.time) > present;
     this.#caughtUp ||= !behind;
-    for (const line of this.#leftOut.size > 0 ? lines : []) this.#leftOut.delete(line.id);
+    for (const line of this.#leftOut.size > 0 ? lines : []) this.#leftOut.delete(lineKey(line));
     this.#heard = true;
     this.#overdue = false;
     this.#behindSince = behind ? this.#behindSince || Date.now() : 0;
@@ -263,9 +264,9 @@ export class Tail {
     this.#advance();
     this.#trouble = '';
     this.#missing = missing;
-    for (const gap of gaps) this.#gaps.set(gap.shard, gap);
+    for (const gap of gaps) this.#gaps.set(`${gap.shard} ${gap.cluster}`, gap);
     if (gaps.length > 0) this.#lastGap = Date.now();
-    const unlisted = lines.filter((line) => !this.#backlog.has(line.id));
+    const unlisted = lines.filter((line) => !this.#backlog.has(lineKey(line)));
     const fresh = unlisted.filter((line) => !goesBeneath(line)), beneath = unlisted.filter(goesBeneath).reverse();
     this.list.append(beneath.slice(0, Math.max(maxLines - this.list.lines.length, 0)));
     this.#beneath += beneath.length;

@@ -6,7 +6,7 @@ import { bytes, elapsed, groupBy, grouped, shardRanges } from '../lib/format.js'
 import { brief } from '../lib/text.js';
 import { button, icon } from '../lib/widgets.js';
 
-/** @import {Hint, Missing, Summary} from '../lib/types.js' */
+/** @import {ClusterVerdict, Hint, Missing, Summary} from '../lib/types.js' */
 /** @import {Child} from '../lib/dom.js' */
 
 /**
@@ -19,13 +19,35 @@ export function badge(tone, word, detail) {
   return h('span', `verdict ${tone}`, sign, h('span', {}, h('strong', {}, word), detail && `, ${detail}`));
 }
 
-/** @param {Summary} summary */
-export function verdictOf({ status, answered, missing, stats }) {
-  if (status === 'busy') return badge('bad', 'Busy');
-  const doubted = missing.filter(({ doubt }) => doubt).length;
-  const detail = `${grouped(answered.length + doubted)} of ${grouped(answered.length + missing.length)} shards, ${doubted ? `${grouped(doubted)} in doubt, ` : ''}${elapsed(stats.elapsed_ms)}`;
-  return status === 'complete' ? badge('good', 'Complete', detail) : badge('caution', 'Partial', detail);
+/**
+ * How many shards answered, in all the clusters that were asked.
+ * @param {Summary} summary
+ */
+export const answeredShards = (summary) => (summary.clusters ?? [summary]).reduce((sum, { answered }) => sum + answered.length, 0);
+
+/** @param {ClusterVerdict} verdict */
+function clusterBadge({ name, status, answered, missing }) {
+  const word = status === 'partial' && answered.length === 0 && !missing.some(({ doubt }) => doubt) ? 'missing' : status;
+  return h('span', `verdict of-cluster ${word === 'complete' ? 'good' : word === 'partial' ? 'caution' : 'bad'}`, h('span', {}, h('strong', {}, name), ` ${word}`));
 }
+
+/** @param {Summary} summary */
+export function verdictOf(summary) {
+  const { status, missing, clusters, stats } = summary;
+  if (status === 'busy') return badge('bad', 'Busy');
+  const answered = answeredShards(summary), doubted = missing.filter(({ doubt }) => doubt).length;
+  const detail = `${grouped(answered + doubted)} of ${grouped(answered + missing.length)} shards, ${doubted ? `${grouped(doubted)} in doubt, ` : ''}${elapsed(stats.elapsed_ms)}`;
+  const whole = status === 'complete' ? badge('good', 'Complete', detail) : badge('caution', 'Partial', detail);
+  return clusters ? h('span', 'inline wrap', whole, clusters.map(clusterBadge)) : whole;
+}
+
+/**
+ * Spells "shard 2", or "shard 2 and shards 0–3 of us".
+ * @param {Missing[]} missing
+ * @param {number} [maxRuns]
+ */
+export const spellMissing = (missing, maxRuns) => [...groupBy(missing, (m) => m.cluster ?? '')]
+  .map(([cluster, group]) => shardRanges(group.map((m) => m.shard), maxRuns) + (cluster && ` of ${cluster}`)).join(' and ');
 
 /**
  * Whether some shard gave no full answer. One that is only in doubt gave all that it has.
@@ -50,10 +72,8 @@ export function hintList(hints) {
  * @param {number} [maxRuns] of shard numbers for each reason, so that the reasons stay in sight
  */
 export function missingList(missing, maxRuns = 6) {
-  return h('ul', 'missing', [...groupBy(missing, (m) => m.reason)].map(([reason, group]) => {
-    const shards = group.map((m) => m.shard);
-    return h('li', {}, h('strong', { title: shardRanges(shards) }, shardRanges(shards, maxRuns)), `: ${reason}`);
-  }));
+  return h('ul', 'missing', [...groupBy(missing, (m) => m.reason)].map(([reason, group]) =>
+    h('li', {}, h('strong', { title: spellMissing(group) }, spellMissing(group, maxRuns)), `: ${reason}`)));
 }
 
 /**
@@ -86,5 +106,5 @@ export function caveat(summary) {
     return `Partial: needs up to ${bytes(size)} from the archive`;
   }
   const verb = missing.every(({ doubt }) => doubt) ? 'may lack lines of' : 'lacks';
-  return status === 'busy' ? 'The cluster is busy' : `Partial: ${verb} ${missing.length > 3 ? `${missing.length} shards` : shardRanges(missing.map((m) => m.shard))}`;
+  return status === 'busy' ? 'The cluster is busy' : `Partial: ${verb} ${missing.length > 3 ? `${missing.length} shards` : spellMissing(missing)}`;
 }

@@ -9,7 +9,8 @@ import { button } from '../lib/widgets.js';
 import { ContextDialog } from '../lines/context.js';
 import { Detail } from '../lines/detail.js';
 import { LineList } from '../lines/list.js';
-import { parseLineRef } from '../lines/row.js';
+import { lineKey, parseLineRef } from '../lines/row.js';
+import { ClusterPicker } from './clusters.js';
 import { addToHistory } from './completion.js';
 import { mayHaveSubquery } from './counted.js';
 import { showFanout } from './fanout.js';
@@ -38,7 +39,7 @@ const longQuery = 70;
 const sampledLines = 100;
 
 /** The parts of the state that decide the answer. */
-const question = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.within, state.counted, state.inexact, state.first, state.size, state.timeout, state.live, state.step, state.compare, state.zone]);
+const question = () => JSON.stringify([state.q, state.dataset, state.cluster, state.from, state.to, state.within, state.counted, state.inexact, state.first, state.size, state.timeout, state.live, state.step, state.compare, state.zone]);
 
 /** @param {string} q */
 const oneLine = (q) => q.replace(/[\r\n]/g, ' ');
@@ -60,6 +61,7 @@ export class SearchView {
   });
   fields = new FieldsPanel();
   datasets = new DatasetPicker((dataset) => this.#submit({ dataset }));
+  clusters = new ClusterPicker((cluster) => this.#submit({ cluster }));
   #histogram = new Histogram(() => this.#showStatus());
   #patterns = new PatternsView(() => this.#showStatus());
   #table = new StatsTable((message, position) => this.#box.showMistake(message, position));
@@ -83,7 +85,7 @@ export class SearchView {
 
   element = h('div', 'search',
     h('div', { class: 'search-bar', role: 'search' },
-      this.#box.element, this.datasets.element, this.#picker.element, this.#live, this.#saved, button('Search', () => this.#submit(), { icon: 'search', class: 'primary submit collapses' })),
+      this.#box.element, this.clusters.element, this.datasets.element, this.#picker.element, this.#live, this.#saved, button('Search', () => this.#submit(), { icon: 'search', class: 'primary submit collapses' })),
     h('div', 'panes',
       this.fields.element,
       h('div', 'answer', this.#histogram.element, this.#toolbar.element, this.list.element, this.#patterns.element, this.#table.element),
@@ -358,7 +360,7 @@ export class SearchView {
   }
 
   async #showLine() {
-    this.list.select(parseLineRef(state.line).id ?? '');
+    this.list.select(lineKey(parseLineRef(state.line)));
     await this.#detail.update();
     const { line } = this.#detail;
     if (this.#context && (state.around === '' || this.#context.anchor !== line)) {

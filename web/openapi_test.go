@@ -253,6 +253,17 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.read(bad, "context", anchor+"&before=5001")
 	c.read(bad, "fields", "limit=10001")
 
+	cluster.Apply("clusters: {self: eu, remotes: {us: {urls: ['http://" + clustertest.Address(clustertest.Ports(t, 1)) + "']}}}") // Nothing listens there.
+	c.check(ok, http.MethodGet, "/api/v1/cluster", "", "")
+	c.read(http.StatusServiceUnavailable, "probe", "cluster=*")
+	c.read(ok, "tail", "q=*&timeout=1s&cluster=eu")
+	c.read(ok, "overview", "cluster=*&timeout=1m")
+	for endpoint, query := range map[string]string{"search": "q=*", "count": "q=*", "stats": "q=*", "patterns": "q=*", "fields": "q=*", "context": anchor} {
+		if got := c.read(ok, endpoint, query+"&cluster=*&timeout=1m").ClusterVerdicts(); got != "us missing, eu complete" {
+			t.Errorf("%s with a remote that is down has the verdicts %q", endpoint, got)
+		}
+	}
+
 	defer cluster.PauseShard(0)()
 	c.read(http.StatusServiceUnavailable, "probe", "timeout=400ms")
 	for endpoint, query := range map[string]string{"search": "trace=true", "count": "by=host", "stats": "q=*", "patterns": "q=*", "fields": "q=*", "context": anchor, "tail": "q=*"} {

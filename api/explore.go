@@ -30,8 +30,10 @@ type Checkpoint struct {
 
 // Gap says that a tail skipped some of a shard's lines. A search finds those that are still stored.
 type Gap struct {
-	Shard  int    `json:"shard"`
-	Reason string `json:"reason"`
+	// Cluster is empty for a shard of the cluster that was asked.
+	Cluster string `json:"cluster,omitempty"`
+	Shard   int    `json:"shard"`
+	Reason  string `json:"reason"`
 }
 
 // Limits of /api/v1/context.

@@ -33,4 +33,6 @@ type Source struct {
 	Version int    `json:"version"`
 	ID      string `json:"id"`
 	Shards  int    `json:"shards"`
+	// Datasets are those that a tail follows, in the Source that begins its stream.
+	Datasets []string `json:"datasets,omitempty"`
 }

@@ -39,7 +39,7 @@ const (
 
 var (
 	errCursor      = errors.New("cursor is not that of a tail's checkpoint: it may have been cut short")
-	errCursorOther = errors.New("cursor belongs to another tail: send it with the same q and dataset")
+	errCursorOther = errors.New("cursor belongs to another tail: send it with the same q, dataset and cluster")
 )
 
 func bitIf(set bool, bit uint64) uint64 {

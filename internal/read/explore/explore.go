@@ -75,6 +75,7 @@ func Routes(mux *http.ServeMux, s *search.Service) Calls {
 		mux.Handle("POST /api/v1/"+name, s.Endpoint(name, handler))
 	}
 	mux.Handle("POST "+msg.SourcePath, s.Source(func(c *search.Call, request msg.ListFields) search.Names { return newNameAsker(c, &known, request) }))
+	mux.Handle("POST "+msg.SourceTailPath, s.SourceTail(tails.serveOwnTail))
 	return Calls{Tail: tail, Fields: fields}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -18,14 +19,19 @@ const (
 	gapNotRewound = "the shard no longer knows which lines had come when the tail was to begin"
 )
 
-// readRewind reads the parameter rewind.
+// parseRewind reads the parameter rewind.
+func parseRewind(c *search.Call) (time.Duration, error) {
+	rewind, err := c.Duration("rewind", 0, maxRewind)
+	if rewind > 0 && c.Form.Get("cursor") != "" {
+		return 0, errors.New("a cursor says where the tail resumes, so leave out rewind")
+	}
+	return rewind, err
+}
+
 func (t *tail) readRewind() error {
-	rewind, err := t.call.Duration("rewind", 0, maxRewind)
+	rewind, err := parseRewind(t.call)
 	if err != nil || rewind == 0 {
 		return err
-	}
-	if t.begun {
-		return errors.New("a cursor says where the tail resumes, so leave out rewind")
 	}
 	t.rewinds, t.beginAt = true, t.call.Budget.Arrival-rewind
 	t.progress.began = (t.call.Now() - int64(fanout.Now()-t.beginAt)) / millisecond

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/read/search"
@@ -95,12 +96,20 @@ type tailShard struct {
 func (s *tailShard) leaveOut(reason string) { s.owed, s.behind, s.missing = false, false, reason }
 
 // serveTail serves /api/v1/tail.
-func serveTail(c *search.Call, all *pollers) (err error) {
-	t := &tail{call: c, pollers: all, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
-	t.request.Plan, err = c.PlanWithNoRange("a tail")
-	if err != nil {
+func serveTail(c *search.Call, all *pollers) error {
+	plan, err := c.PlanWithNoRange("a tail")
+	switch {
+	case err != nil:
 		return err
+	case c.Remotes() > 0:
+		return serveUnionTail(c, plan, all.serveOwnTail)
 	}
+	return all.serveOwnTail(c, plan)
+}
+
+// serveOwnTail follows this cluster's shards.
+func (all *pollers) serveOwnTail(c *search.Call, plan query.Encoded) (err error) {
+	t := &tail{call: c, pollers: all, request: msg.Tail{Plan: plan}, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
 	if text := c.Form.Get("cursor"); text != "" {
 		t.progress, err = parseCursor(text, c.CursorSubject(c.Form.Get("q")))
 		if err != nil {
@@ -434,7 +443,7 @@ func (t *tail) writeLines() error {
 	t.batches = nil
 	slices.SortStableFunc(lines, func(a, b timed) int { return cmp.Compare(a.time, b.time) })
 	for _, l := range lines {
-		if _, err := t.call.Write(l.text); err != nil {
+		if err := t.call.WriteOwnLine(l.text); err != nil {
 			return err
 		}
 	}

@@ -194,9 +194,9 @@ func (t *tail) datedAhead() [][]byte {
 func (t *tail) takeCheckpoint(c *api.Checkpoint) {
 	t.cursor = cmp.Or(c.Cursor, t.cursor)
 	for _, gap := range c.Gaps {
-		t.notify(fmt.Sprintf("a gap: lines of shard %d may be left out: %s", gap.Shard, gap.Reason))
+		t.notify(fmt.Sprintf("a gap: lines of %s may be left out: %s", api.Missing{Cluster: gap.Cluster, Shard: gap.Shard}.Name(), gap.Reason))
 	}
-	if len(c.Missing) > 0 && !slices.EqualFunc(c.Missing, t.missing, func(a, b api.Missing) bool { return a.Shard == b.Shard }) {
+	if len(c.Missing) > 0 && !slices.EqualFunc(c.Missing, t.missing, func(a, b api.Missing) bool { return a.Name() == b.Name() }) {
 		t.notify(partialError(c.Missing).describe() + ". Their lines will come late, or else a gap is reported")
 	}
 	t.missing = c.Missing

@@ -20,8 +20,7 @@ var errCrowded = fmt.Errorf("%w: this gateway already waits for %d of its replie
 // The caller gives as req.Budget how long it will wait, and the remote is told what is left of that without the link's time.
 // Ask sets the request's name and datasets. An error's text is fit to be the reason why the cluster is missing.
 func (r *Remote) Ask(ctx context.Context, req *msg.SourceRequest, done func(*msg.SourceReply, error)) {
-	asked := *req
-	asked.Name, asked.Datasets, asked.AllDatasets, asked.NamesDatasets = r.Name, r.datasets, r.allDatasets, r.namesDatasets
+	asked := r.fill(req)
 	asked.Budget = r.link.budgetOf(req.Budget)
 	a := &round{remote: r, link: r.link, body: asked.Encode(), deadline: time.Now().Add(req.Budget)}
 	go func() {
@@ -31,6 +30,13 @@ func (r *Remote) Ask(ctx context.Context, req *msg.SourceRequest, done func(*msg
 		}
 		done(reply, err)
 	}()
+}
+
+// fill returns a copy of a request, with the remote's name and datasets.
+func (r *Remote) fill(req *msg.SourceRequest) *msg.SourceRequest {
+	asked := *req
+	asked.Name, asked.Datasets, asked.AllDatasets, asked.NamesDatasets = r.Name, r.datasets, r.allDatasets, r.namesDatasets
+	return &asked
 }
 
 // budgetOf returns the remote's share of some time. Half a round trip is spare, for a reply that takes more than one.

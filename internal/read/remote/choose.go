@@ -95,6 +95,13 @@ func (c Choice) Names() (names []string) {
 	return names
 }
 
+// Equal reports whether two choices read the same datasets in the same clusters.
+func (c Choice) Equal(other Choice) bool {
+	return c.Self == other.Self && c.Local == other.Local && slices.EqualFunc(c.Remotes, other.Remotes, func(a, b *Remote) bool {
+		return a.link == b.link && a.allDatasets == b.allDatasets && a.datasets == b.datasets
+	})
+}
+
 // identities holds one answer to one name for each cluster, and one cluster for each name. Else it would have lines twice, or lack some.
 type identities struct {
 	own string

@@ -49,39 +49,15 @@ func (r *Refusal) Error() string { return "the cluster refused: " + r.Text }
 // exchange posts body to a gateway, or probes it if that is nil. It returns the body of a reply with the status 200.
 // Callers who may not see the settings see its errors, so they have no address.
 func (l *link) exchange(ctx context.Context, g *gateway, body []byte, lastResort bool) ([]byte, error) {
-	transport, token, err := l.files.current()
-	if err != nil {
-		return nil, err
-	}
 	method, limit := http.MethodPost, msg.MaxSourceBytes
 	if body == nil {
 		method, limit = http.MethodGet, maxRefusalBytes
 	}
-	req, err := http.NewRequestWithContext(ctx, method, g.url+msg.SourcePath, bytes.NewReader(body))
+	resp, err := l.send(ctx, g, method, msg.SourcePath, body, lastResort)
 	if err != nil {
-		return nil, errors.New("the cluster's URL cannot be used")
-	}
-	req.Header.Set("Content-Type", msg.SourceMediaType)
-	req.Header.Set("Accept-Encoding", httpcoding.Zstd) // Fewer bytes save a round trip while TCP starts slowly.
-	req.Header["Idempotency-Key"] = nil                // It is not sent. It lets the transport repeat a request whose kept connection had been closed.
-	if token != "" {
-		req.Header.Set("Authorization", "Bearer "+token)
-	}
-	if lastResort {
-		req.Header.Set(api.LastResortHeader, "true")
-	}
-	resp, err := transport.RoundTrip(req)
-	if err != nil {
-		return nil, failure(err)
+		return nil, err
 	}
 	defer resp.Body.Close()
-	if resp.Header.Get(api.SlowHeader) != "" {
-		l.avoid(g)
-	}
-	if resp.StatusCode != http.StatusOK {
-		text, _ := l.readBody(resp.Body, maxRefusalBytes) // The status says enough.
-		return nil, refusal(resp.StatusCode, text)
-	}
 	data, err := l.readBody(resp.Body, limit)
 	if err != nil {
 		return nil, err
@@ -95,6 +71,42 @@ func (l *link) exchange(ctx context.Context, g *gateway, body []byte, lastResort
 		return nil, errors.New("the cluster's reply is damaged, or larger than it may be")
 	}
 	return data, nil
+}
+
+// send returns a response only if its status is 200. The caller closes its body.
+func (l *link) send(ctx context.Context, g *gateway, method, path string, body []byte, lastResort bool) (*http.Response, error) {
+	transport, token, err := l.files.current()
+	if err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, method, g.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, errors.New("the cluster's URL cannot be used")
+	}
+	req.Header.Set("Content-Type", msg.SourceMediaType)
+	if path != msg.SourceTailPath { // The transport unpacks a stream as it comes.
+		req.Header.Set("Accept-Encoding", httpcoding.Zstd) // Fewer bytes save a round trip while TCP starts slowly.
+	}
+	req.Header["Idempotency-Key"] = nil                // It is not sent. It lets the transport repeat a request whose kept connection had been closed.
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	if lastResort {
+		req.Header.Set(api.LastResortHeader, "true")
+	}
+	resp, err := transport.RoundTrip(req)
+	if err != nil {
+		return nil, failure(err)
+	}
+	if resp.Header.Get(api.SlowHeader) != "" {
+		l.avoid(g)
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		text, _ := l.readBody(resp.Body, maxRefusalBytes) // The status says enough.
+		return nil, refusal(resp.StatusCode, text)
+	}
+	return resp, nil
 }
 
 // unpacker takes whole replies, a few at a time. A decoder for each open request would let a slow remote hold a window in every one.

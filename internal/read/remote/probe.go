@@ -49,7 +49,10 @@ func (l *link) describe(ctx context.Context, g *gateway) (api.Source, error) {
 	if err != nil {
 		return api.Source{}, err
 	}
-	var source api.Source
+	return decodeSource(data)
+}
+
+func decodeSource(data []byte) (source api.Source, _ error) {
 	if json.Unmarshal(data, &source) != nil || checkIdentity(source.ID, source.Shards) != nil {
 		return api.Source{}, errStranger
 	}

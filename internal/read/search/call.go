@@ -19,6 +19,7 @@ import (
 	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 const (
@@ -47,6 +48,9 @@ type Request struct {
 	Budget scatter.Budget
 	// Shareable says that another request with this Name and Form would be served in the same way.
 	Shareable bool
+
+	// asked is set for a part of another call, mostly another cluster's. It says which datasets that one may read.
+	asked *msg.SourceRequest
 }
 
 // Refusal is why a call gave no answer.
@@ -112,6 +116,8 @@ type Call struct {
 	// answered is the summary that has been recorded.
 	answered *api.Summary
 
+	// asked is the Request's.
+	asked *msg.SourceRequest
 	// sourceKind is what admission goes by, in a round of another cluster.
 	sourceKind admit.Kind
 	// given, unless it is nil, is a plan from another language, which takes the place of the q parameter.
@@ -154,7 +160,7 @@ func (s *Service) Run(ctx context.Context, request Request, sink Sink, serve fun
 }
 
 func (s *Service) newCall(ctx context.Context, request Request) *Call {
-	return &Call{Form: request.Form, Budget: request.Budget, service: s, name: request.Name, ctx: ctx, path: critpath.New(request.Budget.Arrival)}
+	return &Call{Form: request.Form, Budget: request.Budget, service: s, name: request.Name, asked: request.asked, ctx: ctx, path: critpath.New(request.Budget.Arrival)}
 }
 
 // open reads the parameters that every call has.

@@ -17,6 +17,10 @@ var ErrForbidden = errors.New("access is denied")
 // read them all gets the same refusal for a name that is forbidden and one that is unknown, and so cannot list them.
 func (c *Call) chooseDatasets(known settings.Set) (_ line.DatasetList, named bool, _ error) {
 	access := c.service.config.Access(c.ctx)
+	if c.asked != nil {
+		list, err := askedDatasets(c.asked, known, access)
+		return list, false, err
+	}
 	var names []string
 	for _, asked := range splitNames(c.Form["dataset"]) {
 		name, exists := known.FindDataset(asked)
@@ -89,4 +93,6 @@ func (c *Call) CursorSubject(query string) string {
 }
 
 // MayReadAll reports whether the caller may read every dataset that there is, or will be.
-func (c *Call) MayReadAll() bool { return c.service.config.Access(c.ctx).All }
+func (c *Call) MayReadAll() bool {
+	return c.service.config.Access(c.ctx).All && (c.asked == nil || c.asked.AllDatasets)
+}

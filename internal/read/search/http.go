@@ -15,7 +15,7 @@ import (
 	"github.com/shardlight/shardlight/internal/read/scatter"
 )
 
-// This file is all that the package knows of HTTP.
+// This file and source_http.go are all that the package knows of HTTP.
 
 // Routes adds the service's endpoints to mux.
 func (s *Service) Routes(mux *http.ServeMux) {
@@ -37,15 +37,19 @@ func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
 			refuse(w, name, &Refusal{Err: err})
 			return
 		}
-		serve, shareable := serve, mayShare[name]
-		if s.leftToOthers(name, r) {
-			s.metrics.leftToOthers.Inc()
-			serve, shareable = refuseAsBusy, false
-		}
-		if refusal := s.Run(r.Context(), Request{name, r.Form, budget, shareable}, httpSink{w}, serve); refusal != nil {
-			refuse(w, name, refusal)
-		}
+		s.answer(w, r, Request{Name: name, Form: r.Form, Budget: budget, Shareable: mayShare[name]}, serve)
 	})
+}
+
+// answer Runs the request that r carried, unless that is better left to another gateway.
+func (s *Service) answer(w http.ResponseWriter, r *http.Request, request Request, serve func(*Call) error) {
+	if s.leftToOthers(request.Name, r) {
+		s.metrics.leftToOthers.Inc()
+		serve, request.Shareable = refuseAsBusy, false
+	}
+	if refusal := s.Run(r.Context(), request, httpSink{w}, serve); refusal != nil {
+		refuse(w, request.Name, refusal)
+	}
 }
 
 // Select returns the selection for a request that r carried.

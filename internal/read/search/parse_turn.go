@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
 )
 
 // A query is parsed before admission, and cannot pause. The longest take a tenth of a second, so long ones take turns.
@@ -14,16 +15,23 @@ func maxParsers() int { return max(2, runtime.GOMAXPROCS(0)/2) }
 
 // awaitParseTurn returns ErrBusy if the q parameter is long, and its turn has not come in time for admission.
 func (c *Call) awaitParseTurn() (end func(), _ error) {
-	if len(c.Form.Get("q")) < longQueryBytes {
-		return func() {}, nil
-	}
-	waiting, cancel := context.WithTimeout(c.ctx, c.Budget.Admit()-fanout.Now())
-	defer cancel()
-	parsers := c.service.parsers
-	if !parsers.TryAcquire(1) && parsers.Acquire(waiting, 1) != nil {
-		c.service.metrics.noProcessor.Inc()
+	end, ok := c.service.awaitParseTurn(c.ctx, len(c.Form.Get("q")), c.Budget)
+	if !ok {
 		c.paceRefusal()
 		return nil, ErrBusy
 	}
-	return func() { parsers.Release(1) }, nil
+	return end, nil
+}
+
+func (s *Service) awaitParseTurn(ctx context.Context, bytes int, budget scatter.Budget) (end func(), ok bool) {
+	if bytes < longQueryBytes {
+		return func() {}, true
+	}
+	waiting, cancel := context.WithTimeout(ctx, budget.Admit()-fanout.Now())
+	defer cancel()
+	if !s.parsers.TryAcquire(1) && s.parsers.Acquire(waiting, 1) != nil {
+		s.metrics.noProcessor.Inc()
+		return nil, false
+	}
+	return func() { s.parsers.Release(1) }, true
 }

@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
-	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/read/serve"
@@ -45,31 +42,10 @@ type AskNames func(*Call, msg.ListFields) Names
 
 // Source returns the handler of a POST to msg.SourcePath.
 func (s *Service) Source(askNames AskNames) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		budget := s.NewBudget(r)
-		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, msg.MaxSourceBytes))
-		var round *sourceRound
-		if err == nil {
-			round, err = s.readRound(r.Context(), body, budget)
-		}
-		if err != nil {
-			outcome := "invalid"
-			if errors.Is(err, ErrBusy) {
-				outcome = string(api.Busy)
-			}
-			s.metrics.count(sourceName, outcome)
-			refuse(w, sourceName, &Refusal{Err: err})
-			return
-		}
-		round.askNames = askNames
-		serve := round.serve
-		if s.leftToOthers(sourceName, r) {
-			s.metrics.leftToOthers.Inc()
-			serve = refuseAsBusy
-		}
-		if refusal := s.Run(r.Context(), Request{Name: sourceName, Form: round.form(), Budget: budget}, httpSink{w}, serve); refusal != nil {
-			refuse(w, sourceName, refusal)
-		}
+	return s.sourceEndpoint(sourceName, func(asked *msg.SourceRequest, bytes int) (serveSource, error) {
+		r := &sourceRound{SourceRequest: asked, askNames: askNames}
+		r.requestBytes = bytes
+		return r.serve, r.take(asked.Request)
 	})
 }
 
@@ -87,20 +63,8 @@ type sourceRound struct {
 	lines   int64
 }
 
-// form returns the parameters that the Call reads, or that the audit shows.
-func (r *sourceRound) form() url.Values {
-	const maxQueryBytes, maxCallerBytes = 64 << 10, 256
-	return url.Values{
-		"q": {r.Query[:min(len(r.Query), maxQueryBytes)]}, "for": {r.Caller[:min(len(r.Caller), maxCallerBytes)]},
-		"timeout": {fmt.Sprintf("%dms", min(max(r.Budget, time.Millisecond), MaxTimeout).Milliseconds())},
-	}
-}
-
 func (r *sourceRound) serve(c *Call) error {
 	r.call, c.From, c.To, c.ranged = c, r.from, r.to, true
-	if err := r.narrowDatasets(); err != nil {
-		return err
-	}
 	if c.Datasets == "" {
 		return r.sendNothing()
 	}
@@ -125,20 +89,6 @@ func (r *sourceRound) serve(c *Call) error {
 		return ErrBusy
 	}
 	return r.send()
-}
-
-// narrowDatasets leaves, of those that the token may read, the ones that the other cluster's caller may read too.
-func (r *sourceRound) narrowDatasets() error {
-	if r.AllDatasets {
-		return nil
-	}
-	c, names := r.call, r.Datasets.Names()
-	access := c.service.config.Access(c.ctx)
-	if i := slices.IndexFunc(names, func(name string) bool { return !access.MayRead(name) }); i >= 0 && r.NamesDatasets {
-		return fmt.Errorf("%w: this cluster lets the other read no dataset named %.80q", ErrForbidden, names[i])
-	}
-	c.Datasets = line.ListDatasets(settings.Without(c.Datasets.Names(), func(name string) bool { return !slices.Contains(names, name) })...)
-	return nil
 }
 
 func sharesRounds(part msg.Request) bool {

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -11,10 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
-	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/read/admit"
-	"github.com/shardlight/shardlight/internal/read/fanout"
-	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -29,37 +25,12 @@ type sourceQuestion struct {
 	requestBytes int
 }
 
-// readRound decodes and checks a request. A long one takes its turn, as a long query does.
-func (s *Service) readRound(ctx context.Context, body []byte, budget scatter.Budget) (*sourceRound, error) {
-	if len(body) >= longQueryBytes {
-		budget.Timeout = DefaultTimeout
-		waiting, cancel := context.WithTimeout(ctx, budget.Admit()-fanout.Now())
-		defer cancel()
-		if !s.parsers.TryAcquire(1) && s.parsers.Acquire(waiting, 1) != nil {
-			return nil, ErrBusy
-		}
-		defer s.parsers.Release(1)
-	}
-	request, err := msg.DecodeSourceRequest(body)
-	if err != nil {
-		return nil, err
-	}
-	if err := settings.CheckClusterName(request.Name); err != nil {
-		return nil, err
-	}
-	asked, err := (&msg.Origin{Name: request.Name}).Bind(request.Request)
-	if err != nil {
-		return nil, err
-	}
-	parts := []msg.Request{asked}
-	if several, ok := asked.(*msg.Several); ok {
+func (q *sourceQuestion) take(request msg.Request) error {
+	parts := []msg.Request{request}
+	if several, ok := request.(*msg.Several); ok {
 		parts = several.Parts
 	}
-	r := &sourceRound{SourceRequest: request, sourceQuestion: sourceQuestion{from: math.MaxInt64, to: math.MinInt64, requestBytes: len(body)}}
-	return r, r.take(parts)
-}
-
-func (q *sourceQuestion) take(parts []msg.Request) error {
+	q.from, q.to = math.MaxInt64, math.MinInt64
 	isScan := func(part msg.Request) bool {
 		_, scans := part.(*msg.Scan)
 		return scans

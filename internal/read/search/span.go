@@ -21,14 +21,15 @@ import (
 
 // spansClusters lists the calls that agree with one cluster that holds all the lines. Any other refuses a remote.
 var spansClusters = map[string]bool{
-	"search": true, "count": true, "overview": true, "fields": true, "stats": true, "patterns": true, "context": true, scrapeName: true, alertName: true,
+	"search": true, "count": true, "overview": true, "fields": true, "stats": true, "patterns": true, "context": true, tailName: true, scrapeName: true, alertName: true,
 }
 
 // span is the clusters that a call has chosen.
 type span struct {
 	fanout.Span
 	// named are the datasets that the caller asked for, each of which some cluster must have.
-	named []string
+	named  []string
+	choice remote.Choice
 }
 
 // chooseClusters reads the parameters cluster and dataset. A dataset need not be in every cluster.
@@ -51,7 +52,7 @@ func (c *Call) chooseClusters(known settings.Set) error {
 		c.Datasets, c.namesDatasets, err = c.chooseDatasets(known)
 		return err
 	}
-	c.span = &span{named: named, Span: fanout.Span{Self: choice.Self, Local: choice.Local, Caller: c.service.config.Caller(c.ctx), Query: c.Form.Get("q")}}
+	c.span = &span{named: named, choice: choice, Span: fanout.Span{Self: choice.Self, Local: choice.Local, Caller: c.service.config.Caller(c.ctx), Query: c.Form.Get("q")}}
 	for _, r := range choice.Remotes {
 		c.span.Remotes = append(c.span.Remotes, fanout.Remote{Name: r.Name, Shards: r.Shards, Ask: r.Ask})
 	}
@@ -172,12 +173,7 @@ func (c *Call) checkNamedDatasets() error {
 		}
 	}
 	if _, all := c.Fanout.RemoteDatasets(); all {
-		read := c.datasetsRead()
-		for _, name := range c.span.named {
-			if !slices.Contains(read, name) {
-				return fmt.Errorf("none of the clusters has a dataset %.80q", name)
-			}
-		}
+		return c.RefuseUnread(c.datasetsRead())
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func (s *Service) Vouch(ctx context.Context, budget scatter.Budget) bool {
 func (c *Call) Rechoose(budget scatter.Budget) bool {
 	c.unvouched = !c.service.Vouch(c.ctx, budget)
 	list, _, err := c.chooseDatasets(c.service.cluster.Map().Settings)
-	if err != nil || c.namesDatasets && list != c.Datasets {
+	if err != nil || list == "" || c.namesDatasets && list != c.Datasets {
 		return false
 	}
 	c.Datasets = list

@@ -12,7 +12,9 @@ import (
 // One cluster's gateway asks another's as it would ask a shard, by posting a SourceRequest to SourcePath.
 // The status 200 comes with a SourceReply, and any other with JSON. docs/formats/source.md has the rules.
 const (
-	SourcePath      = "/api/v1/source"
+	SourcePath = "/api/v1/source"
+	// SourceTailPath takes a SourceRequest with a Tail, and replies with a stream of JSON.
+	SourceTailPath  = SourcePath + "/tail"
 	SourceMediaType = "application/vnd.shardlight.source"
 	// SourceVersion changes whenever a request or a reply would mean something else to an earlier release.
 	SourceVersion = 1
@@ -36,6 +38,8 @@ type SourceRequest struct {
 	Name string
 	// Without lists shards that earlier replies called Silent. They are missing, and are not waited for again.
 	Without []line.ShardID
+	// Cursor is that of a tail which is resumed.
+	Cursor string
 	// Request is a Scan, a Count, a ListFields, or a Several of those. Its Ask is ignored, but for Broad.
 	Request Request
 }
@@ -51,6 +55,7 @@ func (m *SourceRequest) Walk(c *pb.Codec) {
 	pb.String(c, 7, &m.Query)
 	pb.String(c, 8, &m.Name)
 	pb.Uints(c, 9, &m.Without)
+	pb.String(c, 10, &m.Cursor)
 	walkEnclosed(c, &m.Request)
 }
 

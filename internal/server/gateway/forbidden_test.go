@@ -102,8 +102,9 @@ var otherRoutes = map[string]int{
 
 	"/mcp": 405, // Its tools read through the routes in questions. See TestRolesAndAudit in read/mcp.
 
-	"GET /api/v1/source":  200,
-	"POST /api/v1/source": 400, // See TestAClusterReadsOnlyWhatBothSidesAllow in read/search.
+	"GET /api/v1/source":       200,
+	"POST /api/v1/source":      400, // See TestAClusterReadsOnlyWhatBothSidesAllow in read/search.
+	"POST /api/v1/source/tail": 400,
 
 	// See TestARoleHasItsOwnAlerts.
 	"GET /api/v1/alerts":          200,

@@ -93,8 +93,9 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	scoped.Handle("POST /api/v1/admin/flush", trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetInWhole(checked(serveFlush(archives, maps.Current)))))))
 	searching := env.Guard.Wrap(creds.Search, small)
 	scoped.Handle("/api/", trail.Wrap(searching))
-	// Another cluster's rounds are larger than any form.
-	scoped.Handle("POST "+msg.SourcePath, trail.Wrap(env.Guard.Wrap(creds.Search, member.LetInWhole(compressed(api)))))
+	for _, path := range []string{msg.SourcePath, msg.SourceTailPath} { // Another cluster's requests are larger than any form.
+		scoped.Handle("POST "+path, trail.Wrap(env.Guard.Wrap(creds.Search, member.LetInWhole(compressed(api)))))
+	}
 	scoped.Handle(loki.Prefix, trail.Wrap(searching))
 	scoped.Handle(mcp.Path, trail.Wrap(env.Guard.Wrap(creds.Search, serveAgents(env, searches, trail.Wrap(searching)))))
 	for _, route := range []string{

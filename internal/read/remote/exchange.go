@@ -87,7 +87,7 @@ func (l *link) send(ctx context.Context, g *gateway, method, path string, body [
 	if path != msg.SourceTailPath { // The transport unpacks a stream as it comes.
 		req.Header.Set("Accept-Encoding", httpcoding.Zstd) // Fewer bytes save a round trip while TCP starts slowly.
 	}
-	req.Header["Idempotency-Key"] = nil                // It is not sent. It lets the transport repeat a request whose kept connection had been closed.
+	req.Header["Idempotency-Key"] = nil // It is not sent. It lets the transport repeat a request whose kept connection had been closed.
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}

@@ -76,7 +76,7 @@ func (q *sourceQuestion) takeScan(m *msg.Scan, scans int) error {
 	if m.Lines < 1 || m.Bytes < 0 || m.KeysOnly {
 		return errors.New("a scan needs credit for a whole line")
 	}
-	own := &msg.Scan{Plan: m.Plan, Start: m.Start, End: m.End, Descending: m.Descending, Overdraw: m.Overdraw, Compress: m.Compress}
+	own := &msg.Scan{Plan: m.Plan, Start: m.Start, End: m.End, Descending: m.Descending, Overdraw: m.Overdraw}
 	own.Lines, own.Bytes = m.Lines, min(m.Bytes, maxFrameBytes/scans)
 	q.add(own, min(m.Start.Time, m.End.Time), max(m.Start.Time, m.End.Time))
 	return nil

@@ -59,9 +59,6 @@ func (r *sourceRound) answerScan(i int, s *scanner, m *msg.Scan, followsCounts b
 	for shard := range line.ShardID(c.Shards) {
 		passedOver[shard] = reply.Done && !s.merge.Drained(shard) || !reply.Done && !s.merge.Gave(shard, reply.Watermark)
 	}
-	if m.Compress {
-		reply.Compress()
-	}
 	r.lines += lines
 	return r.keep(i, reply, func(shard line.ShardID) string {
 		if passedOver[shard] {

@@ -58,7 +58,7 @@ func (r *rig) round(request *msg.SourceRequest) *msg.SourceReply {
 }
 
 func encodedPlan(t fatal, q string) query.Encoded {
-	plan, err := syntax.MustParse(q).Plan.Encode()
+	plan, err := syntax.MustParse(q).Encode()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,15 +116,12 @@ func TestAClusterGivesEachLineOnceUnderAnyCredit(t *testing.T) {
 		}
 		var got []api.Line
 		for done := false; !done; {
-			scan.Lines, scan.Bytes, scan.Compress = 1+random.IntN(300), 1<<random.IntN(18), random.IntN(2) == 0
+			scan.Lines, scan.Bytes = 1+random.IntN(300), 1<<random.IntN(18)
 			reply := r.round(roundOf(scan))
 			frame := reply.Reply.(*msg.Lines)
-			if err := frame.Expand(); err != nil {
-				t.Fatal(err)
-			}
 			lines := linesIn(t, frame.Data)
 			stalled := len(lines) == 0 && !frame.Done
-			if len(reply.Missing) > 0 || len(lines) > scan.Lines || len(frame.Data) > scan.Bytes && !(scan.Overdraw && len(lines) == 1) || stalled && (scan.Overdraw || frame.NextBytes <= scan.Bytes) {
+			if len(reply.Missing) > 0 || len(lines) > scan.Lines || len(frame.Data) > scan.Bytes && (!scan.Overdraw || len(lines) > 1) || stalled && (scan.Overdraw || frame.NextBytes <= scan.Bytes) {
 				t.Fatalf("seed %d: %+v got %d lines in %d bytes, and lacks %v", seed, scan, len(lines), len(frame.Data), reply.Missing)
 			}
 			got, done, scan.Start, scan.Overdraw = append(got, lines...), frame.Done, frame.Watermark, stalled
@@ -210,7 +207,7 @@ func everyKindOfRound(t fatal) map[string]msg.Request {
 	count := func(q string, aggregate msg.Aggregate) *msg.Count {
 		return &msg.Count{Plan: encodedPlan(t, q), Aggregate: aggregate, From: at(0), To: at(1e9), Bytes: 1 << 20, Page: msg.CellPage{To: agg.LastPlace, Bytes: 1 << 20}}
 	}
-	ranked, sorted := count("*", msg.CountStates), syntax.MustParse("* | sort by user").Plan.Lines()
+	ranked, sorted := count("*", msg.CountStates), syntax.MustParse("* | sort by user").Lines()
 	sorted.Ranking = &query.Ranking{Lines: 10, Bytes: 1 << 20}
 	ranked.Plan, _ = sorted.Encode()
 	return map[string]msg.Request{

@@ -64,9 +64,9 @@ func (s *cellPage) add(table *agg.Table) error {
 	}
 	table.Leading = page.Leading
 	table.Trim()
-	order, taken := table.Order(), 0
-	reply.States, taken = table.AppendCells(nil, order, min(page.Bytes, maxSourceBytes), page.Later)
-	reply.Next = table.To
+	order := table.Order()
+	states, taken := table.AppendCells(nil, order, min(page.Bytes, maxSourceBytes), page.Later)
+	reply.States, reply.Next = states, table.To
 	if taken < len(order) {
 		reply.Next = table.Place(int(order[taken]))
 		if bytes := table.CellBytes(int(order[taken])); bytes > msg.LargeCellBytes {

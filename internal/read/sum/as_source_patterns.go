@@ -43,9 +43,10 @@ func (n *counter) encodeTemplates(reply *msg.Counts, credit int) error {
 	if err != nil {
 		return err
 	}
-	request, cut := n.request, false
+	request := n.request
 	request.Bytes = credit
-	reply.Table, cut = serve.EncodeTemplates(&request, sums)
+	table, cut := serve.EncodeTemplates(&request, sums)
+	reply.Table = table
 	switch {
 	case cut && n.only != nil:
 		return errTooLarge

@@ -1,6 +1,7 @@
 package spanning
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -66,8 +67,8 @@ func admin(t *testing.T, c *clustertest.Secured) string {
 	return strings.TrimSpace(string(text))
 }
 
-// call posts the body, unless it is empty.
-func (p securedPair) call(c *clustertest.Secured, token, target, body string) (status int, reply string) {
+// open posts the body, unless it is empty.
+func (p securedPair) open(c *clustertest.Secured, token, target, body string) *http.Response {
 	method := http.MethodGet
 	if body != "" {
 		method = http.MethodPost
@@ -81,6 +82,11 @@ func (p securedPair) call(c *clustertest.Secured, token, target, body string) (s
 	if err != nil {
 		p.t.Fatal(err)
 	}
+	return resp
+}
+
+func (p securedPair) call(c *clustertest.Secured, token, target, body string) (status int, reply string) {
+	resp := p.open(c, token, target, body)
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(resp.Body) // The caller finds a part missing.
 	return resp.StatusCode, string(text)
@@ -91,7 +97,12 @@ var seen = regexp.MustCompile(`"message":"(\w+/\w+)"|"summary":{"status":"(\w+)"
 // expect requires a search of eu to give some messages and its verdict, sorted, or an HTTP status.
 func (p securedPair) expect(token, parameters, want string) {
 	p.t.Helper()
-	status, reply := p.call(p.eu, token, "/api/v1/search?q=*&timeout=1m&"+parameters, "")
+	p.expectOf("search", token, parameters, want)
+}
+
+func (p securedPair) expectOf(read, token, parameters, want string) {
+	p.t.Helper()
+	status, reply := p.call(p.eu, token, "/api/v1/"+read+"?q=*&timeout=1m&"+parameters, "")
 	var got []string
 	for _, match := range seen.FindAllStringSubmatch(reply, -1) {
 		got = append(got, match[1]+match[2])
@@ -102,6 +113,29 @@ func (p securedPair) expect(token, parameters, want string) {
 	}
 	if strings.Join(got, " ") != want {
 		p.t.Errorf("%s gives %v, and not %s: %s", parameters, got, want, reply)
+	}
+}
+
+// tail follows every cluster from before the test began, and requires its first messages. Its result reads on to the end.
+func (p securedPair) tail(token, want string) (rest func() string) {
+	resp := p.open(p.eu, token, "/api/v1/tail?q=*&cluster=*&rewind=5m&timeout=2m", "") //nolint:bodyclose // rest closes it
+	records := bufio.NewReader(resp.Body)
+	var got []string
+	for len(got) <= strings.Count(want, " ") {
+		record, err := records.ReadString('\n')
+		if match := seen.FindStringSubmatch(record); match != nil {
+			got = append(got, match[1]+match[2])
+		} else if err != nil {
+			break
+		}
+	}
+	if slices.Sort(got); strings.Join(got, " ") != want {
+		p.t.Errorf("a tail gives %v, and not %s", got, want)
+	}
+	return func() string {
+		defer resp.Body.Close()
+		text, _ := io.ReadAll(records) // It may be cut off.
+		return string(text)
 	}
 }
 
@@ -156,10 +190,16 @@ func TestNobodyReadsMoreThanBothClustersAllow(t *testing.T) {
 		})
 	}
 
+	p.expectOf("tail", root, "cluster=us&dataset=audit", "403")
+	restOfTail := p.tail(onCall, "eu/audit eu/default us/default")
 	if said := p.eu.Apply("roles: {on-call: {read: [default]}, payer: {read: [pay]}}"); !strings.Contains(said, "lines of the cluster us from: role on-call") {
 		t.Errorf("taking the remote from a role says: %s", said)
 	}
 	p.expect(onCall, "cluster=us", "403")
+	p.call(p.us, admin(t, p.us), "/api/v1/ingest", "us/late")
+	if rest := restOfTail(); strings.Contains(rest, `"message"`) {
+		t.Errorf("a tail goes on with %s", rest)
+	}
 
 	p.write("us.token", admin(t, p.eu))
 	p.awaitReachable(false)

@@ -172,7 +172,7 @@ func TestATailShowsEachLineOfEachClusterOnce(t *testing.T) {
 
 	for why, pairs := range map[string][]string{
 		"another tail": {"cursor", r.cursor, "cluster", "us"}, "cut short": {"cursor", r.cursor[:len(r.cursor)-1]},
-		"none of the clusters": {"dataset", "defualt"}, "leave out rewind": {"cursor", r.cursor, "rewind", "1s"},
+		"none of the clusters": {"dataset", "nowhere"}, "leave out rewind": {"cursor", r.cursor, "rewind", "1s"},
 	} {
 		if got := ask(t, eu.URL(), "/api/v1/tail", with(r.form, append(pairs, "timeout", "20s")...)); got.code != http.StatusBadRequest || !strings.Contains(string(got.body), why) {
 			t.Errorf("%v got HTTP %d: %.200s", pairs, got.code, got.body)

@@ -108,6 +108,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [One way to sum](queries/one-way-to-sum.md)
 - [A remote cluster is one more source](queries/several-clusters.md)
 - [What people see of several clusters](queries/several-clusters-for-people.md)
+- [How a cluster answers another](queries/answering-another-cluster.md)
 - [A line's template is its own, and the gateway folds templates into patterns](queries/patterns.md)
 - [A plan on the wire](queries/query-plan.md)
 - [Stages that finish a question](queries/stages.md)

@@ -715,6 +715,7 @@ components:
       type: object
       required: [shard, reason]
       properties:
+        cluster: {type: string, description: Present if the shard is a remote cluster's.}
         shard: {type: integer}
         reason: {type: string}
     Stats:

@@ -207,7 +207,7 @@ func (f *follower) announce(checkpoint api.Checkpoint) {
 		f.skipped = true
 		gaps := make([]api.Missing, len(checkpoint.Gaps))
 		for i, gap := range checkpoint.Gaps {
-			gaps[i] = api.Missing{Shard: gap.Shard, Reason: gap.Reason}
+			gaps[i] = api.Missing{Cluster: gap.Cluster, Shard: gap.Shard, Reason: gap.Reason}
 		}
 		f.notices.Warn("GAP: the tail skipped lines, which a search still finds:%s", term.DescribeMissing(gaps))
 	}

@@ -70,6 +70,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [A job's last milliseconds](searching/last-milliseconds.md)
 - [Why a fifth of calm jobs took a second round](searching/reach-on-real-batches.md)
 - [A diverted batch costs no second round, and seldom has two copies](searching/first-round-diversions.md)
+- [Second rounds, counted by their cause](searching/second-rounds.md)
 - [Asking once for equal searches](searching/equal-calls.md)
 - [What a shard costs a gateway](searching/gateway-costs.md)
 - [Hedges that cannot win, and slow machines](searching/slow-groups.md)
@@ -147,6 +148,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [What a line costs on its way in](ingest/a-lines-path.md)
 - [A quota, when one request has lines for several datasets](ingest/quotas-of-mixed-requests.md)
 - [Rules that sample lines and remove fields](ingest/sampling-and-removal.md)
+- [Where slow acknowledgements wait](ingest/slow-acknowledgements.md)
 
 ## Replication and control
 

@@ -2,6 +2,7 @@
 
 **Decisions.** A home that has lately diverted names its newest batches in its first reply. A list of diverted batches that has just changed comes with the first request.
 A batch that is already with a node whose stalls are short waits for that node, and is not sent elsewhere too.
+Since then, [a home is told which batches to answer for](second-rounds.md), and [that wait is shorter](../ingest/slow-acknowledgements.md).
 
 ## What the fleet's records say
 

@@ -56,5 +56,5 @@ By these figures the fleet's 22% would become 12 to 15%. **The goal is probably 
 
 ## What stands in the way
 
-- **A shard's bytes.** Where one batch has most of a page, it takes 400 to 700 KB. Allowing every shard that much would let a sudden burst bring 300 MB to a gateway.
+- **A shard's bytes.** Where one batch has most of a page, it takes 400 to 700 KB. Allowing every shard that much would let a sudden burst bring 300 MB to a gateway. [Counting compressed bytes](second-rounds.md) has since removed this.
 - **Lulls.** A shard cannot know how long ago the busy senders last sent. Covering a longer lull doubles the lines, which costs a gateway about as long as the round does.

@@ -9,7 +9,7 @@ import (
 
 // While batches are being diverted, nearly every count meets one that the gateway has not heard of, or has a list that a node
 // has not seen. Neither needs a second round. A home that knows of such batches answers for them in its first reply,
-// and a list that has just changed comes with the first request. journal/searching/first-round-diversions.md has the measurements.
+// and a list that has just changed comes with the first request. journal/searching/second-rounds.md has the measurements.
 
 const (
 	// A shard's lists come unasked for youngFor after a change, which is long enough for each of its replicas to be asked.

@@ -14,7 +14,7 @@ import (
 // A batch that is stored at home and on a stand-in costs every count that covers it, and one that is only on the stand-in does not.
 // So a shard that is known to be out is sent nothing, but for a probe now and then if its member only refuses.
 // And the batches that were already sent to a stalled node wait for it, for a little longer than its stalls tend to last, or while stalls are frequent.
-// No count covers a receipt, so those never wait.
+// No count covers a receipt, so those never wait. See journal/ingest/slow-acknowledgements.md.
 
 const (
 	// A node has stalled once it has owed a reply for stallAfter, and for stallFactor times as long as its replies usually take.

@@ -93,8 +93,9 @@ func (w world) compare(t *testing.T, k kind, gateway, clusters string, form url.
 		if got.code == http.StatusBadRequest && want.code == got.code {
 			return false
 		}
-		if narrowed != "" {
-			dropName(want.records, "only_"+map[string]string{"eu": "us", "us": "eu"}[clusters])
+		if home := map[string]*clustertest.Cluster{"eu": w.eu, "us": w.us}[clusters]; home != nil && listOfNames(want) != nil {
+			// No filter narrows the oracle's list of names, so the chosen cluster's own stands in.
+			listOfNames(want)["names"] = listOfNames(askUntilComplete(t, home.URL(), k.path, spanning))["names"]
 		}
 		problem := difference(got, want)
 		if problem == "" && narrowed == "" {
@@ -115,16 +116,17 @@ func (w world) compare(t *testing.T, k kind, gateway, clusters string, form url.
 	return true
 }
 
-// dropName narrows the oracle's lists of field names, which no filter does.
-func dropName(records []map[string]any, name string) {
-	for _, record := range records {
-		if part, ok := record["fields"].(map[string]any); ok {
+// listOfNames returns the part of a reply that has the fields' names, or nil.
+func listOfNames(r reply) map[string]any {
+	for _, record := range r.records {
+		if part, ok := record["fields"].(map[string]any); ok && record["id"] == nil {
 			record = part
 		}
-		if names, ok := record["names"].([]any); ok {
-			record["names"] = slices.DeleteFunc(names, func(other any) bool { return other == name })
+		if record["names"] != nil {
+			return record
 		}
 	}
+	return nil
 }
 
 func rewritten(form url.Values, pairs ...string) url.Values {

@@ -63,6 +63,12 @@ func TestThePageSpansClusters(t *testing.T) {
 	b.click(".saved a", "Both")
 	b.expect(".rows", "boston")
 
+	b.click(".live-toggle", "")
+	b.expect(".toolbar", "following every shard")
+	us.Save(line("austin"))
+	b.expect(".rows", "austin")
+	b.click(".live-toggle", "")
+
 	b.click(".toolbar button", "Alert")
 	b.expect("dialog pre", `cluster: ["*"]`)
 	b.typeOver("dialog input[name=name]", "Errors")

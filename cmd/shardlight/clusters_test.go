@@ -54,6 +54,9 @@ func TestCommandsSpanClusters(t *testing.T) {
 	expect(0, "patterns * --cluster us", "boston")
 	expect(0, "saved add both boston --cluster eu,us", "--cluster eu,us")
 	expect(0, "saved open both", "[us] info  boston")
+	if got := eu.Run("tail", "boston", "--cluster", "*", "--newest", "5", "--timeout", "3s"); strings.Count(got.Stdout, "[us] info  boston") != 1 {
+		t.Errorf("a tail printed %+v", got)
+	}
 	expect(1, "search * --cluster asia", "the clusters are: eu, us")
 	expect(1, "admin delete boston --cluster us", "unknown flag")
 

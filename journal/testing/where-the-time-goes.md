@@ -244,3 +244,12 @@ A calm job is 4 times its limit. With a zone down the fleet serves 395 jobs a se
 4. **Under load the hedge leaves late again,** after 34 to 76 ms, since races give way. The slowest 1% at 300 a second are costly queries that take four times their CPU by the clock.
 5. **Acknowledgements have long tails that the searches do not share.** The p99 was 1.9 s in the later calm stretch, and 9.6 s just after the bulk load. One of the three sending machines had most of the latter. With a node away it was 1.2 s, while one gateway lost 45% of its time. None of this is traced.
 6. **Second rounds** are 14% when calm, 22 to 30% with a zone down, and 52% with one more node away. Four fifths of the searches for one host need one. In the try with no lines being sent, 58 to 67% of calm jobs had one, so a range that ends in a quiet spell defeats [the estimate of reach](../searching/reach-on-real-batches.md).
+
+## Release 0.7.0
+
+### The questions
+
+1. A model says that [admission by lasting queues](../searching/passing-queues.md) turns the idle quarter into jobs. Does it, on the full fleet with a zone down? The cause is the longest of hundreds of queues, so sixty nodes would not show it. Gateways with the old rule take turns on the same nodes.
+2. What do the outage mix, second rounds and acknowledgements come to now, and where do slow acknowledgements wait?
+
+A rehearsal on sixteen machines tests the scripts first.

@@ -75,6 +75,14 @@ func TestThePageSpansClusters(t *testing.T) {
 	b.click("dialog button", "Save rule")
 	b.expect(".alerts", "Clusters: *")
 
+	b.do(chromedp.Navigate(eu.URL() + patient + "&cluster=us"))
+	b.typeOver("#query", "boston | sort by host"+kb.Enter)
+	b.expect(".stats thead", "shardlight_cluster")
+	b.typeOver("#query", "* | stats count() by shardlight_cluster"+kb.Enter)
+	b.expect(".stats thead", "count()")
+	b.click(".stats tbody tr", "us")
+	b.expect(".rows", "denver")
+
 	b.do(chromedp.Navigate(eu.URL() + "/?view=cluster&cluster=*"))
 	b.expect(".card.remotes", "2 shards")
 	us.Gateways[0].Kill()
@@ -83,6 +91,10 @@ func TestThePageSpansClusters(t *testing.T) {
 	b.expect(".rows", "paris")
 	b.expect(".toolbar", "us missing")
 	b.expect(".missing", "shards 0–1 of us")
+	b.click(".live-toggle", "")
+	b.expect(".toolbar", "waiting for 2 shards")
+	eu.Save(line("rome"))
+	b.expect(".rows", "rome")
 }
 
 func TestALoneClusterHasNoChooser(t *testing.T) {

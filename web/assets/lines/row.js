@@ -11,6 +11,9 @@ import { stamp } from '../lib/time.js';
 // More than fits across a screen. The detail panel shows the rest.
 const messageLength = 400, valueLength = 80, maxFields = 12;
 
+/** What queries and columns call a line's cluster. */
+export const clusterField = 'shardlight_cluster';
+
 /** The message keeps 72 characters, and the columns give way, unless the list is too narrow to leave them 50. */
 const messageWidth = 'max(40%, min(72ch, 100% - 50ch))';
 

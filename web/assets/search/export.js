@@ -6,6 +6,7 @@ import { fill, h } from '../lib/dom.js';
 import { bytes, counted } from '../lib/format.js';
 import { safeJSON, visible } from '../lib/text.js';
 import { button, icon, toast } from '../lib/widgets.js';
+import { clusterField } from '../lines/row.js';
 import { spellMissing } from './verdict.js';
 
 /** @import {Line} from '../lib/types.js' */
@@ -59,7 +60,7 @@ export async function exportLines(format, params, columns) {
     : csvRow([line.time, ...(spans ? [line.cluster ?? ''] : []), line.fields.level ?? '', ...columns.map((name) => line.fields[name] ?? ''), line.message, safeJSON(line.fields)]));
 
   // The byte order mark tells spreadsheets that the text is UTF-8.
-  const parts = [new Blob(format === 'csv' ? ['\ufeff', csvRow(['time', ...(spans ? ['shardlight_cluster'] : []), 'level', ...columns, 'message', 'fields'])] : [])];
+  const parts = [new Blob(format === 'csv' ? ['\ufeff', csvRow(['time', ...(spans ? [clusterField] : []), 'level', ...columns, 'message', 'fields'])] : [])];
   let count = 0, size = 0;
   watchGateway(controller, () => count);
   try {

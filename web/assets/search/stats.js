@@ -7,7 +7,7 @@ import { counted, groupBy, grouped } from '../lib/format.js';
 import { brief } from '../lib/text.js';
 import { gatewayNow, rangeParams } from '../lib/time.js';
 import { button, copy, segments } from '../lib/widgets.js';
-import { lineRef } from '../lines/row.js';
+import { clusterField, lineRef } from '../lines/row.js';
 import { alertButton } from './alert.js';
 import { clockWarning, searchedLabel } from './clock.js';
 import { addToHistory } from './completion.js';
@@ -46,8 +46,8 @@ async function linesAsRows(params, { kept, sorted_by = [] }, signal) {
   const { lines, summary } = await collect('search', params, signal);
   const names = [...new Set(lines.flatMap((line) => Object.keys(line.fields)))].sort();
   const named = kept ?? [...sorted_by, 'level'].filter((name) => names.includes(name));
-  const rows = lines.map((line) => ({ by: { ...line.fields, time: line.time, message: line.message }, values: {}, line: lineRef(line) }));
-  return { rows, by: [...new Set(['time', ...named, 'message', ...names])], summary };
+  const rows = lines.map((line) => ({ by: { ...line.fields, ...(line.cluster && { [clusterField]: line.cluster }), time: line.time, message: line.message }, values: {}, line: lineRef(line) }));
+  return { rows, by: [...new Set(['time', ...(summary.clusters ? [clusterField] : []), ...named, 'message', ...names])], summary };
 }
 
 export class StatsTable {

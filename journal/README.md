@@ -72,6 +72,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [A diverted batch costs no second round, and seldom has two copies](searching/first-round-diversions.md)
 - [Second rounds, counted by their cause](searching/second-rounds.md)
 - [Asking once for equal searches](searching/equal-calls.md)
+- [What a repeated question costs a node](searching/repeats.md)
 - [What a shard costs a gateway](searching/gateway-costs.md)
 - [Hedges that cannot win, and slow machines](searching/slow-groups.md)
 - [Sick machines: slow gateways, quarantined nodes, and which replica is asked first](searching/sick-machines.md)

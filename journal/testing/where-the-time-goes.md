@@ -239,7 +239,7 @@ The calm column is again the later of two stretches. The earlier one, which bega
 A calm job is 4 times its limit. With a zone down the fleet serves 395 jobs a second, which is 0.62 of the 637 that it serves with all zones up, so capacity now follows the number of machines.
 
 1. **A quarter of the machines' time is idle when jobs are refused.** With a zone down and 500 offered, the mean machine was 27% idle, and the 5% that were most often last were 14% idle. By arithmetic, a little over half of that idle time would reach 500. We have not traced why admission stops there. The slowest shard's queue of 100 ms is the suspect.
-2. **The outage mix gains nothing from its repeats.** It completed 406 a second, and the plain mix 395, although most of its questions have been asked before. Equal searches share only within one gateway, and only before the first has left. Nobody has profiled what a repeated question costs a node.
+2. **The outage mix gains nothing from its repeats.** It completed 406 a second, and the plain mix 395, although most of its questions have been asked before. Equal searches share only within one gateway, and only before the first has left. [A later profile](../searching/repeats.md) found that the plain mix repeats too, and that new questions take two thirds of the search.
 3. **The node's own computing is now most of a machine's work:** 49 points of the 71 that are busy. [The search's profile is flat](../storage/flat-profile.md).
 4. **Under load the hedge leaves late again,** after 34 to 76 ms, since races give way. The slowest 1% at 300 a second are costly queries that take four times their CPU by the clock.
 5. **Acknowledgements have long tails that the searches do not share.** The p99 was 1.9 s in the later calm stretch, and 9.6 s just after the bulk load. One of the three sending machines had most of the latter. With a node away it was 1.2 s, while one gateway lost 45% of its time. None of this is traced.

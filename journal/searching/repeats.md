@@ -70,7 +70,7 @@ Together, on fresh seeds, before and after, in CPU-ms. Both builds gave the same
 
 **On real nodes only the charts' gain showed:** 708 to 575 µs, in one pair of clusters. The whole mix took 1,003 µs before and 1,041 after, and new questions, which the changes hardly touch, differed by as much. None of 2,569 checked answers was wrong.
 
-The price is about 10 MiB more in use, within the plans' old bounds. A plan keeps the rows of other ways only while it has under 8 MiB and room to spare, so they never displace its matches.
+The price is about 10 MiB more in use, within the plans' old bounds. A plan keeps the rows of other ways only while it has under 8 MiB and room to spare, since its matches are worth more.
 
 ## Right answers
 

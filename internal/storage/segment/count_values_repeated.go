@@ -73,7 +73,8 @@ func (m *memo) putValues(id table.ID, values *rememberedValues) {
 		kept := make(valueMemories, 0, len(e.values)+1)
 		for _, other := range e.values {
 			near := other.lines < values.lines || other.distance(values.rows) <= values.rows.Count()/4
-			if !(near && values.hasFieldsOf(other)) && m.mayKeep(other.rows, values.rows) {
+			replaced := near && values.hasFieldsOf(other)
+			if !replaced && m.mayKeep(other.rows, values.rows) {
 				kept = append(kept, other)
 			}
 		}

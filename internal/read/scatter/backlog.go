@@ -117,7 +117,7 @@ func (s *Scatter) extraWait(node *Node, now Time) time.Duration {
 // refusable reports whether a node may turn down a request that is sent now. Later, a search has cost too much to be refused.
 // A node that SlowestBacklog has excused may not.
 func (s *Scatter) refusable(sh *shard, node *Node, now Time) bool {
-	if node.backlog.excused(now) {
+	if node.backlog.excused(now) || sh.insists {
 		return false
 	}
 	return s.expected > 0 && sh.rounds == 1 && now-s.began < s.config.Budget.Timeout/8
@@ -134,13 +134,25 @@ func (s *Scatter) Full(id line.ShardID, serial uint32, reason string, now Time) 
 	if sh.inFlight() > 0 {
 		return
 	}
-	other := s.choose(sh, false, now)
-	if other == nil || other.Silent(now) {
+	switch other := s.choose(sh, false, now); {
+	case other != nil && !other.Silent(now):
+		s.launch(sh, other, now)
+	case s.mayInsist(sh, now):
+		sh.insists = true
+		s.insisting++
+		s.startOver(sh)
+		s.failOver(sh, now)
+	default:
 		s.noRoom = true
 		sh.retryAt = now + retry.Max // in case the driver goes on
-		return
 	}
-	s.launch(sh, other, now)
+}
+
+// mayInsist reports whether a cheap search should wait in the queue of a shard that has turned it down. It should if that
+// queue is a passing one, and one of few: to refuse the search then would waste all the other shards' work.
+func (s *Scatter) mayInsist(sh *shard, now Time) bool {
+	const passingBelow = 120 * time.Millisecond
+	return msg.TierOf(s.expected) == 0 && s.insisting < maxFaulty(len(s.shards)) && usualShardBacklog(s.config.Replicas(sh.id), now) < passingBelow
 }
 
 // NoRoom reports whether some shard has no replica with the time for the search, which should then be refused whole.

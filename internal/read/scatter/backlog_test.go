@@ -94,3 +94,37 @@ func TestAWarmingNodeIsAskedOnlyIfNoOtherCanAnswer(t *testing.T) {
 		t.Error("it did not get its share back")
 	}
 }
+
+func TestASearchWaitsInAFewPassingQueuesThatTurnItDown(t *testing.T) {
+	const now, shards, long = time.Minute, 40, 400 * ms
+	for name, c := range map[string]struct {
+		replicas func(Time, ...time.Duration) []*Node
+		full     int
+		cost     time.Duration
+		refused  bool
+	}{
+		"two passing queues": {replicasWith, 2, ms, false},
+		"three":              {replicasWith, 3, ms, true},
+		"a lasting one":      {replicasLongWith, 1, ms, true},
+		"a costly search":    {replicasWith, 1, 100 * ms, true},
+	} {
+		var s Scatter
+		replicas := c.replicas(now, long, long)
+		s.Reset(Config{Fleet: new(Fleet), Shards: shards, Replicas: func(line.ShardID) []*Node { return replicas }, Budget: Budget{Arrival: now, Timeout: 2 * time.Second}})
+		s.Expect(c.cost)
+		waiting := 0
+		for shard := range line.ShardID(c.full) {
+			s.Begin(shard, now)
+			for sent := s.Actions(); len(sent) > 0; sent = s.Actions() {
+				if sent[0].Refusable {
+					s.Full(shard, sent[0].Serial, "full", now)
+				} else {
+					waiting++
+				}
+			}
+		}
+		if s.NoRoom() != c.refused || !c.refused && waiting != c.full {
+			t.Errorf("%s: refused is %v, and %d requests wait", name, s.NoRoom(), waiting)
+		}
+	}
+}

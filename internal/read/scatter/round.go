@@ -32,6 +32,7 @@ type round struct {
 	lastChance bool // the free attempts have been made
 	lastResort bool
 	noRace     bool // no replica is left to race
+	insists    bool // no replica may turn it down
 	hedges     int
 	retries    int
 	since      Time // the start, or the last progress

@@ -94,6 +94,7 @@ type Scatter struct {
 	earned      int           // requests not yet credited to the Fleet
 	expected    time.Duration
 	noRoom      bool
+	insisting   int // rounds that mayInsist has allowed
 	// caller and light are as in Charge, and heavy as in Heavy.
 	caller       uint32
 	light, heavy bool

@@ -424,10 +424,11 @@ func (c *Controller[T]) fullness(now Time, s *Search[T]) float64 {
 	return fullness
 }
 
-// observe gives the window one running time for each interactive search.
+// observe gives the window one running time for each interactive search. A wait on the nodes that the gate allows is no sign of overload.
 func (c *Controller[T]) observe(now Time, s *Search[T], ran time.Duration) {
 	if s.measured {
 		s.measured = false
+		ran -= min(c.gate.backlog[0], backlogLimits[0])
 		c.window.observe(now, ran)
 		if s.Light {
 			c.lightWindow.observe(now, ran)

@@ -66,3 +66,19 @@ func TestALastingOverloadIsRefusedSoonerAndThenForgotten(t *testing.T) {
 		t.Errorf("the last waited %v, and a later one would wait %v", waited, later.Patience)
 	}
 }
+
+func TestAWaitThatTheGateAllowsDoesNotShrinkTheWindow(t *testing.T) {
+	for backlog, shrinks := range map[time.Duration]bool{0: true, 100 * ms: false} {
+		s := newScript(t, 600, 1<<30)
+		s.fillWindow()
+		s.report(backlog, backlog, backlog)
+		s.Tick(readEvery)
+		for s.holders.Len() > firstSearches/2 {
+			s.window.searches = min(s.window.searches, float64(s.holders.Len())) // It stays full.
+			s.Finish(300*ms, s.holders.Front().Value.(*Search[string]), true)
+		}
+		if shrunk := s.window.shrunk != 0; shrunk != shrinks {
+			t.Errorf("with a backlog of %v, searches of 300 ms shrank the window: %v", backlog, shrunk)
+		}
+	}
+}

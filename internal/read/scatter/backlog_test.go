@@ -36,7 +36,7 @@ func TestOnlyPartOfAPassingQueueLimitsCheapSearches(t *testing.T) {
 		first, others []*Node
 		want          time.Duration
 	}{
-		"one shard's has just begun": {replicasWith(now, long, long), replicasLongWith(now, 0, 0), 80 * ms},
+		"one shard's has just begun": {replicasWith(now, long, long), replicasLongWith(now, 0, 0), long - passingRoom},
 		"one shard's has lasted":     {replicasLongWith(now, long, long), replicasLongWith(now, 0, 0), long},
 		"all have just begun":        {replicasWith(now, long, long), replicasWith(now, long, long), long},
 	} {

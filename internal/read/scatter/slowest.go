@@ -12,10 +12,10 @@ import (
 //
 //   - the mean shard's, which shows a rush at once;
 //   - the longest that has lasted, which is that of a group that cannot keep up;
-//   - one part in passingShare of the longest of all, so that searches wait at the gateway before a node would turn them down.
+//   - the longest of all, less passingRoom, so that searches wait at the gateway just before a node would turn them down.
 //
 // journal/searching/passing-queues.md has the measurements.
-const passingShare = 2.5
+const passingRoom = 180 * time.Millisecond
 
 // Scatter.choose leaves a replica once its backlog is mostSpread more than twice another's.
 const mostSpread = 3 * costCold
@@ -86,7 +86,7 @@ func (b *shardBacklogs) add(backlog msg.Backlog, lasting time.Duration) {
 
 func (b *shardBacklogs) limiting() msg.Backlog {
 	limiting := b.longest
-	limiting[0] = max(b.sum/time.Duration(max(b.shards, 1)), b.lasting, time.Duration(float64(b.longest[0])/passingShare))
+	limiting[0] = max(b.sum/time.Duration(max(b.shards, 1)), b.lasting, b.longest[0]-passingRoom)
 	return limiting
 }
 

@@ -31,7 +31,8 @@ Admission learns costs by kind of read. One kind for all rounds would mix search
 | Bind it where the query is parsed | Not built. The remotes need the unbound plan, and plans are derived in a dozen places |
 | **Bind it where a request leaves for a node** | Built: `msg.Origin`, in `Fanout.request`. Searches, tails, probes and samples all pass there |
 
-A test of the field is decided at the gateway, so the nodes' indexes still serve the rest of the filter. A group needs a stage on the nodes. Three traps turned up:
+A test of the field is decided at the gateway, so the nodes' indexes still serve the rest of the filter. A group needs a stage on the nodes.
+Run on each line, that took 40 to 44 ms for a histogram of 600,000 lines in `BenchmarkCountByOrigin`. A count now skips it in tables where no line has such a field, as it does for `dataset`, and takes 0.8 to 1.6 ms. Three traps turned up:
 
 - A delete counts through the gateway, but then runs on the nodes as text. `-shardlight_cluster:eu` would have counted nothing and deleted everything. Deletes and rules refuse the field.
 - `name=value` also matches as text, so a line's message could have passed for its origin. For this name it does not.

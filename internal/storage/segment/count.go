@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -17,8 +18,8 @@ type counter struct {
 	plan   *Plan
 	span   table.Span
 	counts *Counts
-	// dataset, unless it is empty, is that of every match. See count_datasets.go.
-	dataset string
+	// implied, unless it is zero, is the field that the plan's one stage gives every match which lacks it. See count_datasets.go.
+	implied line.Field
 
 	// likelyRows, unless it is 0, is about how many rows fill a step. See count_step.go.
 	likelyRows int
@@ -65,8 +66,8 @@ func (s source) Count(p *Plan, from, to int64, c *Counts) Counter {
 	}
 	*n, c.closed = counter{table: s.table, plan: p, span: table.Span{First: from, Last: to - 1}, counts: c}, nil
 	n.tallied = from >= to || s.Info().Lines == 0 || !s.Info().Spans.Overlaps(from, to-1) || c.OnlyDiverted && s.Info().Diverted == 0 && p.rehoming == nil
-	if !n.tallied && p.onlyGoesByDataset(c) {
-		return n.byDataset()
+	if !n.tallied && p.onlyGoesByItsStage(c) {
+		return n.withoutStage()
 	}
 	return n
 }
@@ -141,7 +142,10 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 	}
 	n.column = noColumn
 	fields := n.counts.fields()
-	if n.dataset == "" && slices.ContainsFunc(fields, n.plan.query.MayMake) || n.counts.Stats != nil && slices.Contains(n.plan.conditions, nil) {
+	if n.implied.Name == query.ClusterField && columnOrNone(c, query.ClusterField) != noColumn { // The stage replaces those values.
+		n.implied = line.Field{}
+	}
+	if n.implied.Name == "" && slices.ContainsFunc(fields, n.plan.query.MayMake) || n.counts.Stats != nil && slices.Contains(n.plan.conditions, nil) {
 		n.rare = listRows(rows)
 		return
 	}
@@ -198,7 +202,7 @@ func (n *counter) addCells(c table.Cursor) {
 			c.Values(n.column, distinct, values[:len(distinct)], &n.spelling.text)
 		}
 		for i, code := range distinct {
-			b := Bucket{Value: n.dataset, Absent: code == 0 && n.counts.By != "" && n.dataset == ""}
+			b := Bucket{Value: n.implied.Value, Absent: code == 0 && n.counts.By != "" && n.implied.Name == ""}
 			if code != 0 {
 				b.Value = agg.GroupOf(n.counts.By, values[i])
 			}
@@ -216,7 +220,7 @@ func (n *counter) addCells(c table.Cursor) {
 // addCellsByDictionary is addCells for a count with no steps, if the column's values are at hand. It reports whether that is so.
 func (n *counter) addCellsByDictionary(c table.Cursor) bool {
 	dictionaries, ok := c.(table.Dictionaries)
-	if !ok || n.column == noColumn || n.counts.Step != 0 || n.dataset != "" || agg.FoldsCase(n.counts.By) {
+	if !ok || n.column == noColumn || n.counts.Step != 0 || n.implied.Name != "" || agg.FoldsCase(n.counts.By) {
 		return false
 	}
 	values := dictionaries.Dictionary(n.column)

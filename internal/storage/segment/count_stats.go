@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/agg"
-	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -36,8 +35,8 @@ func (n *counter) beginStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 func (n *counter) addStats(c table.Cursor) {
 	for len(n.columns) < len(n.counts.Stats.Fields) {
 		column := newCodedColumn(c, n.counts.Stats, len(n.columns))
-		if n.dataset != "" && n.counts.Stats.Fields[column.field] == query.DatasetField {
-			column.values[0] = &agg.Value{Text: n.dataset}
+		if n.implied.Name != "" && n.counts.Stats.Fields[column.field] == n.implied.Name {
+			column.values[0] = &agg.Value{Text: n.implied.Value}
 		}
 		n.columns = append(n.columns, column)
 	}

@@ -72,6 +72,9 @@ func (r *sourceRound) serve(c *Call) error {
 	if err := c.Admit(min(r.leastBytes(), maxReservedBytes), r.Request.Asking().Broad); err != nil {
 		return err
 	}
+	if err := r.reserveCopies(); err != nil {
+		return err
+	}
 	g := c.NewGroup()
 	defer g.Close()
 	c.Fanout.Exclude(reasonEarlierRound, slices.DeleteFunc(r.Without, func(shard line.ShardID) bool { return int(shard) >= c.Shards })...)
@@ -89,6 +92,16 @@ func (r *sourceRound) serve(c *Call) error {
 		return ErrBusy
 	}
 	return r.send()
+}
+
+// reserveCopies takes the memory of the requests to the shards, past what admission reserves. The other cluster sized its lists for its own shards, which may be far fewer.
+func (r *sourceRound) reserveCopies() error {
+	const maxCopiesBytes = 384 << 20
+	bytes := r.requestBytes * r.call.Shards
+	if bytes > maxCopiesBytes {
+		return fmt.Errorf("the question is too large to send to %d shards: narrow the query", r.call.Shards)
+	}
+	return r.call.sums().Reserve(bytes - maxReservedBytes)
 }
 
 func sharesRounds(part msg.Request) bool {

@@ -83,7 +83,7 @@ func (q *sourceQuestion) takeScan(m *msg.Scan, scans int) error {
 }
 
 func (q *sourceQuestion) takeCount(m *msg.Count) error {
-	const maxByBytes = 2 * query.MaxByFields * (maxFieldBytes + 1)
+	const maxByBytes, maxListed = 2 * query.MaxByFields * (maxFieldBytes + 1), 1 << 17
 	steps, _ := m.TrendSteps()
 	switch {
 	case len(m.Holds) > 0 || len(m.Omit) > 0 || !m.Known.Empty():
@@ -94,6 +94,8 @@ func (q *sourceQuestion) takeCount(m *msg.Count) error {
 		return errors.New("the count's range or step is out of bounds")
 	case m.Bytes < 0 || m.Page.Bytes < 0 || m.Samples < 0 || m.Samples > len(m.Only) || len(m.By) > maxByBytes || len(m.Prefix) > syntax.MaxLength:
 		return errors.New("the count's credit, samples, field or prefix is out of bounds")
+	case len(m.Only)+len(m.Page.Only) > maxListed:
+		return fmt.Errorf("a count may list %d values", maxListed)
 	case m.Aggregate == msg.CountTemplates && steps > msg.MaxTrendSteps:
 		return fmt.Errorf("a count by template may have %d steps", msg.MaxTrendSteps)
 	case q.plan.Ranking != nil && m.Aggregate != msg.CountStates:

@@ -297,7 +297,7 @@ func TestAClusterRefusesWhatNoGatewaySends(t *testing.T) {
 		&msg.Several{Parts: []msg.Request{scanOfAll(""), &msg.Count{}}}, &msg.Several{Parts: slices.Repeat([]msg.Request{&msg.Count{}}, 1000)},
 		&msg.Count{Step: -1}, &msg.Count{From: 2, To: 1}, &msg.Count{Aggregate: 99}, &msg.Count{Omit: make([]line.BatchRef, 1)},
 		&msg.Count{From: math.MinInt64, Compare: 1}, &msg.Count{Aggregate: msg.CountSamples, Samples: 2}, &msg.Count{Aggregate: msg.CountTemplates, To: 1000, Step: 1},
-		&msg.Count{Aggregate: msg.CountStates}, &msg.Count{Aggregate: msg.CountStates, Page: leading}, &msg.Count{Aggregate: msg.CountStates, Page: ceilings},
+		&msg.Count{Only: make([]string, 1<<18)}, &msg.Count{Aggregate: msg.CountStates}, &msg.Count{Aggregate: msg.CountStates, Page: leading}, &msg.Count{Aggregate: msg.CountStates, Page: ceilings},
 	} {
 		bodies = append(bodies, roundOf(request).Encode())
 	}

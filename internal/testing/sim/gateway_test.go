@@ -65,11 +65,13 @@ func (w *world) startGateway(g *gateway) {
 	g.run, r.router = r, ingest.NewRouter(r, nil)
 	r.router.Saved = r.keepMarks()
 	r.router.OnDivert = func() { w.took("a batch is diverted") }
-	r.router.ShowMarks = func(arbiter shardmap.NodeID, m *msg.ShowMarks) {
-		if e := r.links[arbiter].end; e != nil {
+	tell := func(node shardmap.NodeID, m msg.Message) {
+		if e := r.links[node].end; e != nil {
 			e.send(0, m)
 		}
 	}
+	r.router.ShowMarks = func(arbiter shardmap.NodeID, m *msg.ShowMarks) { tell(arbiter, m) }
+	r.router.TellHome = func(member shardmap.NodeID, m *msg.Diverting) { tell(member, m) }
 	for _, n := range w.nodes {
 		r.links = append(r.links, r.dial(&n.site, wire.Ingest, func(e *end) {
 			e.onClose = func() { r.router.Disconnected(n.id) }

@@ -194,6 +194,8 @@ func (r *nodeRun) acceptConnection(lane wire.Lane, e *end) {
 			switch m := m.(type) {
 			case *msg.ShowMarks:
 				r.replicas.ShowMarks(m)
+			case *msg.Diverting:
+				r.server.Diverting(m)
 			case *msg.MapUpdate:
 				r.takeMap(m)
 			case *msg.AskHeld:

@@ -69,6 +69,29 @@ The Xeon's host took 10 to 45% of the time, and each cell is one run. Cells have
 - **Ten heavy floods still got jobs refused.** In that run a job's work took about 10 ms, so the light caller needed an eighth of each node, which is more than an eleventh. That may be the cause, but it was not traced.
 - **Up to half of the flood's own admitted searches were partial,** against up to 38% in 0.4.0. The likely cause is that admission does not know what a sum will cost the gateway.
 
+## A flood that slows every search
+
+The fault scene `overload-one-caller` [got a few of the other caller's reads refused](../testing/promise-check.md#late-and-refused-reads). With 36 nodes on six cores it was about 700 in three floods, and we logged the gateway's state at each.
+**Nearly all were for the window.** That flood's queue was the kernel's, so nodes reported almost none, and every search took 250 ms or more. There were four causes.
+
+| cause | now |
+| --- | --- |
+| A light caller could have eight searches running. At 30 a second and 300 ms each, it passed that without asking for more. It then shared the window with the flood, its own refusals marked it heavy, and its queue kept it from proving itself again | A gateway measures what each payer *asks for*, which a flood does not change. One with under half of the typical demand is *minor*, and may have 32 running |
+| The flood's slowness shrank the light window too, and that window counted only while a heavy search was running | Minor payers always have room for 32 between them |
+| One stalled step made one node call the caller heavy. That lasts 62 ms, but cut its patience to 25 | A payer that is minor or proven keeps its patience |
+| Refusals of flooding tokens that had yet to be judged cut the patience of proven ones | The two are counted apart |
+
+The gateway's own count only ever widens the room of a payer that nodes have found light, so the objection to it above does not apply.
+Shrinking the light window only while no heavy search ran was tried first. One stall of the machine still left it at three searches for seconds.
+
+| the other caller's refusals | before | after |
+| --- | --- | --- |
+| the model's hard scene, in ten seeds | 14 | 0 |
+| 36 nodes on six cores, in three floods | about 700 | 10 |
+FAULT
+
+Those ten came in 3 s in which no search of the flood was running, and 32 light ones each took over a second. That run also had partial and late answers, so six cores may be too few for the scene.
+
 ## Limits
 
 - The gateway divides the heavy callers' time by the expected cost, which is each caller's own mean for that kind of query. A caller that mixes very cheap and very dear queries of one kind pays the right total, but late.

@@ -119,7 +119,7 @@ For 85 of the 86 late replies, `/healthz` on a gateway also took over 100 ms wit
 They stand as misses. So do the three refusals. In one of those floods the other caller had 741 answers and 2 refusals, at a median of 340 ms, while the flooder was refused 10,641 times. Two earlier floods had 1 and, at a load of 660, 31.
 
 One more round then had 16 of those cores and no other cluster of ours, at a load of 110 to 210 (seed 968029392; `cut/zone` three times, and `overload-one-caller` twice). Its 38,933 answers were right, and the cuts cost none.
-One was late, and the floods again got 3 of the other caller's reads refused. **Every round with such a flood had a refusal, so this is probably the product's.** We did not find the cause.
+One was late, and the floods again got 3 of the other caller's reads refused. **Every round with such a flood had a refusal, so this is probably the product's.** [Its causes](../searching/fair-callers.md#a-flood-that-slows-every-search) were found later.
 
 ### What the machine and the tool did
 

@@ -2,6 +2,7 @@
 
 **Decision.** A cheap search is admitted by the longest of three backlogs: the mean shard's, the longest that has lasted about a second, and the longest of all less 180 ms. It used to be the longest of all.
 A search that a few passing queues turn down waits in them, and the window overlooks the wait that the gate allows. The code is in `internal/read/scatter/slowest.go`.
+Trains and equal searches still wait by the longest backlog, as when the fleet measured them.
 
 **In a model of 477 nodes with a zone down, 500 jobs a second are now all served, against 415. They take longer, and the goal of a p99 of 300 ms is missed.** One machine could not show the gain on real processes.
 
@@ -40,7 +41,7 @@ and the waiting searches then start in a burst. Once 15% are refused, the overlo
 
 ## The options
 
-These have 240 nodes, 500 offered, and one or two seeds. Chance moves the old rule by about 25 jobs a second. `rivals/passing-queues.patch` has every option as a switch, against `d5d3ed7c`.
+These have 240 nodes, 500 offered, and one or two seeds. Chance moves the old rule by about 25 jobs a second. The options were switches in a working copy.
 
 | admission goes by | served | p50, p99 ms | |
 | --- | --- | --- | --- |
@@ -72,7 +73,7 @@ Each later step was measured alone. The last two have 477 nodes.
 
 ### Routing gains little
 
-With the old rule, none of these served over 450. With the new one, at 430 to 500 a second and three seeds or more, each moved the p50 and p99 by about as much as a seed does. None was kept.
+With the old rule, none of these served over 450. With the new one, at 430 to 500 a second and three seeds or more, each moved the p50 and p99 by about as much as a seed does. None was kept, and `rivals/busy-routing.patch` has them as switches.
 
 | option | result |
 | --- | --- |

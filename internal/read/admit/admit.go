@@ -4,7 +4,7 @@
 // Searches are admitted whole, since shedding shard by shard makes every answer
 // partial. One that is refused has cost no packet. A search needs three things:
 //
-//   - Time on the nodes. Each reports its backlog, and the slowest shard's must be short enough
+//   - Time on the nodes. Each reports its backlog, and the shards' must be short enough
 //     for a search of this cost to end. Type costs learns the cost, and type gate decides.
 //   - Room in the window, which bounds the shard requests that await a reply. That is
 //     what loads the network and the gateway's own processors. A search
@@ -99,7 +99,7 @@ type Controller[T any] struct {
 	refused   [Reasons]uint64
 }
 
-// New returns a Controller whose searches share so much memory. backlog and lightBacklog return those of the slowest shard.
+// New returns a Controller whose searches share so much memory. backlog and lightBacklog return those that limit the shards.
 func New[T any](memoryBytes int, backlog, lightBacklog func(Time) msg.Backlog) *Controller[T] {
 	c := &Controller[T]{window: window{searches: firstSearches}, lightWindow: window{searches: firstSearches}, running: map[string]*account{}}
 	c.SetMemory(memoryBytes)

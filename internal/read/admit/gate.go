@@ -21,7 +21,7 @@ const (
 	reportDelay = 100 * time.Millisecond
 )
 
-// gate lets a search start if the slowest shard's backlog leaves it the time to end.
+// gate lets a search start if the shards' backlog leaves it the time to end.
 //
 // A report is a little old, and other gateways act on it too. So each scales it by how its own running searches
 // have changed since, as if all had done the same. With a backlog of 90 ms, and 5 searches usually running here,

@@ -121,6 +121,14 @@ func (c *Cluster) Backlog(now scatter.Time) msg.Backlog {
 	return msg.Backlog{}
 }
 
+// LongestBacklog is scatter.LongestBacklog.
+func (c *Cluster) LongestBacklog(now scatter.Time) time.Duration {
+	if v := c.topology.Load(); v != nil {
+		return scatter.LongestBacklog(v.replicas, now)
+	}
+	return 0
+}
+
 // LightBacklog is scatter.SlowestLightBacklog.
 func (c *Cluster) LightBacklog(now scatter.Time) msg.Backlog {
 	if v := c.topology.Load(); v != nil {

@@ -157,7 +157,7 @@ func (f *Fanout) awaitTrain(rounds int) {
 	wait := c.tree.TrainWait
 	if wait == 0 && rounds >= trainFrom {
 		f.ride.counted = true
-		wait = c.station.wait(now, func() time.Duration { return c.Backlog(now)[0] })
+		wait = c.station.wait(now, func() time.Duration { return c.LongestBacklog(now) })
 	}
 	if wait == 0 {
 		return

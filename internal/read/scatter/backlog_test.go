@@ -40,8 +40,8 @@ func TestOnlyPartOfAPassingQueueLimitsCheapSearches(t *testing.T) {
 		"one shard's has lasted":     {replicasLongWith(now, long, long), replicasLongWith(now, 0, 0), long},
 		"all have just begun":        {replicasWith(now, long, long), replicasWith(now, long, long), long},
 	} {
-		got := SlowestBacklog(append(slices.Repeat([][]*Node{c.others}, 99), c.first), now)
-		if got[0].Round(ms) != c.want || got[1] != long {
+		shards := append(slices.Repeat([][]*Node{c.others}, 99), c.first)
+		if got := SlowestBacklog(shards, now); got[0].Round(ms) != c.want || got[1] != long || LongestBacklog(shards, now) != long {
 			t.Errorf("if %s, the backlog is %v", name, got)
 		}
 	}

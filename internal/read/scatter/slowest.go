@@ -28,18 +28,23 @@ const mostSpread = 3 * costCold
 // many times too slow: answers that lack those shards are of more use than refusals of nearly all.
 // Their nodes are marked as excused.
 func SlowestBacklog(shards [][]*Node, now Time) msg.Backlog {
-	return slowestBacklog(shards, (*backlog).left, now)
+	return slowestBacklog(shards, (*backlog).left, now).limiting()
 }
 
 // SlowestLightBacklog is SlowestBacklog, for the search of a light caller.
 func SlowestLightBacklog(shards [][]*Node, now Time) msg.Backlog {
-	return slowestBacklog(shards, (*backlog).lightLeft, now)
+	return slowestBacklog(shards, (*backlog).lightLeft, now).limiting()
+}
+
+// LongestBacklog is SlowestBacklog's first tier, with passing queues counted in full. A cheap search is likely to wait that long.
+func LongestBacklog(shards [][]*Node, now Time) time.Duration {
+	return slowestBacklog(shards, (*backlog).left, now).longest[0]
 }
 
 // backlogPart is left or lightLeft.
 type backlogPart func(*backlog, msg.Tier, Time) time.Duration
 
-func slowestBacklog(shards [][]*Node, part backlogPart, now Time) msg.Backlog {
+func slowestBacklog(shards [][]*Node, part backlogPart, now Time) shardBacklogs {
 	var ofAll, ofSound shardBacklogs
 	var faulty [][]*Node
 	for _, replicas := range shards {
@@ -59,12 +64,12 @@ func slowestBacklog(shards [][]*Node, part backlogPart, now Time) msg.Backlog {
 		}
 	}
 	if len(faulty) > maxFaulty(len(shards)) {
-		return ofAll.limiting()
+		return ofAll
 	}
 	for _, n := range slices.Concat(faulty...) {
 		n.backlog.excusedUntil.Store(int64(now + time.Second))
 	}
-	return ofSound.limiting()
+	return ofSound
 }
 
 // maxFaulty is how many shards may be left to their slow replicas: a group of three among 60, or more among more.
@@ -84,7 +89,7 @@ func (b *shardBacklogs) add(backlog msg.Backlog, lasting time.Duration) {
 	b.lasting, b.sum, b.shards = max(b.lasting, lasting), b.sum+backlog[0], b.shards+1
 }
 
-func (b *shardBacklogs) limiting() msg.Backlog {
+func (b shardBacklogs) limiting() msg.Backlog {
 	limiting := b.longest
 	limiting[0] = max(b.sum/time.Duration(max(b.shards, 1)), b.lasting, b.longest[0]-passingRoom)
 	return limiting

@@ -190,7 +190,7 @@ func (c *Call) awaitFlight(f *flight, until scatter.Time) bool {
 
 // gatherBehind gives more equal calls the time to come, if the nodes are busy.
 func (c *Call) gatherBehind(running *flight) {
-	if now := fanout.Now(); c.service.cluster.Backlog(now)[0] >= gatherFrom {
+	if now := fanout.Now(); c.service.cluster.LongestBacklog(now) >= gatherFrom {
 		c.awaitFlight(running, now+min(c.Budget.Timeout/gatherShare, maxGather))
 		c.gathered = fanout.Now() - now
 	}

@@ -21,7 +21,7 @@ func (m *model) board(s *modelSearch) {
 		m.start(s)
 		return
 	}
-	s.leeway = min(max(scatter.SlowestBacklog(g.replicas, m.now)[0]/2, leastWait), msg.MaxLeeway)
+	s.leeway = min(max(scatter.LongestBacklog(g.replicas, m.now)/2, leastWait), msg.MaxLeeway)
 	if g.train == nil {
 		t := new(modelTrain)
 		g.train = t

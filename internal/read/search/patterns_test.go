@@ -179,7 +179,8 @@ func TestPatternsShowWhatHappened(t *testing.T) {
 
 func TestPatternsOfTooManyTemplates(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, rigConfig{shards: 8})
+	all := newThreeClusters(t, rigConfig{shards: 8})
+	r := all.us
 	padding := strings.Repeat("pad ", 55)
 	for batch, shard := range []int{0, 0, 0, 0, 0, 0, 0, 0, 0, 1} {
 		records := make([]line.Record, 4000)
@@ -193,11 +194,14 @@ func TestPatternsOfTooManyTemplates(t *testing.T) {
 	}
 	r.save([]line.Record{{Time: at(3000), Message: "zed " + padding}, {Time: at(3000), Message: "order 1 shipped"}}, 0, 0, 5)
 	r.save([]line.Record{{Time: at(3000), Message: "yan " + padding}}, 7, 7)
-	got := r.patterns("from", rfc(at(500)), "to", rfc(at(4000)), "compare", "2s", "step", "18ms", "limit", 3)
-	r.checkPatterns(got, "", at(500), at(4000), 2*time.Second, 18*time.Millisecond)
-	folded := slices.ContainsFunc(got.Patterns, func(p api.Pattern) bool { return p.Count == 10*3150+2 })
-	if got.Summary.Stats.ShardRequests < len(r.stores)+2 || !got.Truncated || !folded {
-		t.Errorf("%+v", got)
+	all.eu.lines = r.lines
+	for asker, firstRounds := range map[*rig]int{r: len(r.stores), all.eu: len(r.stores) + 1} { // The second asks it as a remote.
+		got := asker.patterns("from", rfc(at(500)), "to", rfc(at(4000)), "compare", "2s", "step", "18ms", "limit", 3)
+		asker.checkPatterns(got, "", at(500), at(4000), 2*time.Second, 18*time.Millisecond)
+		folded := slices.ContainsFunc(got.Patterns, func(p api.Pattern) bool { return p.Count == 10*3150+2 })
+		if got.Summary.Stats.ShardRequests < firstRounds+2 || !got.Truncated || !folded {
+			t.Errorf("%+v", got)
+		}
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 func (r *rig) postRound(body []byte) *httptest.ResponseRecorder {
@@ -242,6 +243,35 @@ func TestAClusterNamesTheShardThatItDidWithout(t *testing.T) {
 			}
 		})
 	}
+}
+
+// noRecounts is a node that never answers a count by itself.
+type noRecounts struct{ wire.Handler }
+
+func (h noRecounts) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	if _, counts := m.(*msg.Count); !counts {
+		h.Handler.Handle(c, id, m)
+	}
+}
+
+func TestAClustersLinesDoNotWaitLongForItsCounts(t *testing.T) {
+	onFakeClock(t, rigConfig{shards: 2, wrap: func(h wire.Handler) wire.Handler { return noRecounts{h} }}, func(t *testing.T, r *rig) {
+		records := make([]line.Record, 1500)
+		for i := range records {
+			records[i] = line.Record{Time: at(i), Message: "paid", Fields: fieldsOf("user", fmt.Sprintf("%01000d", i))}
+		}
+		r.save(records, 0, 0)
+		scan, all := scanOfAll(""), msg.Count{From: at(0), To: at(1e9), Bytes: 1 << 20}
+		byUser := all
+		scan.Lines, byUser.By = 5, "user"
+		began := time.Now()
+		reply := r.round(roundOf(&msg.Several{Parts: []msg.Request{&byUser, &all, scan}}))
+		parts := reply.Reply.(*msg.SeveralReplies).Parts
+		_, putOff := parts[0].(*msg.ReadRefused)
+		if total := parts[1].(*msg.Counts).Total; !putOff || total != 1500 || len(linesIn(t, parts[2].(*msg.Lines).Data)) != 5 || len(reply.Missing) > 0 || time.Since(began) > 2*partPatience {
+			t.Errorf("after %v the values are a %T, the total is %d, and it lacks %v", time.Since(began), parts[0], total, reply.Missing)
+		}
+	})
 }
 
 func TestAClusterDoesNotAskASilentShardAgain(t *testing.T) {

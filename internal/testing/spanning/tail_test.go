@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -25,7 +26,8 @@ import (
 // link is the way to a gateway, which a test can cut.
 type link struct {
 	*httptest.Server
-	isCut atomic.Bool
+	// A link that swallows takes requests, and never answers.
+	isCut, swallows atomic.Bool
 }
 
 func newLink(t *testing.T, gateway string) *link {
@@ -34,6 +36,10 @@ func newLink(t *testing.T, gateway string) *link {
 	proxy.FlushInterval, proxy.ErrorHandler = -1, func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	l.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if l.isCut.Load() {
+			if l.swallows.Load() {
+				_, _ = io.Copy(io.Discard, r.Body) // Only then does the server notice that the asker has left.
+				<-r.Context().Done()
+			}
 			panic(http.ErrAbortHandler)
 		}
 		proxy.ServeHTTP(w, r)
@@ -137,7 +143,8 @@ func TestATailShowsEachLineOfEachClusterOnce(t *testing.T) {
 	r := newReader("q", "kept", "cluster", "*")
 	lacksUS := func() bool { return len(r.last.Missing) > 0 && r.last.Missing[0].Cluster == "us" }
 	hasAll := func() bool { return len(r.seen) >= len(want) && len(r.last.Missing) == 0 }
-	for range 2 { // The first time, the tail begins while the remote is out of reach.
+	for _, swallows := range []bool{true, false} { // The first time, the tail begins while the remote is out of reach.
+		way.swallows.Store(swallows)
 		way.cut(true)
 		r.until("the remote to be named", lacksUS)
 		before := len(r.seen)

@@ -109,6 +109,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [A gateway sums counts, statistics and patterns in one kind of table](queries/statistics-one-table.md)
 - [One way to sum](queries/one-way-to-sum.md)
 - [A remote cluster is one more source](queries/several-clusters.md)
+- [The link to a remote cluster](queries/links-to-remotes.md)
 - [What people see of several clusters](queries/several-clusters-for-people.md)
 - [How a cluster answers another](queries/answering-another-cluster.md)
 - [A line's template is its own, and the gateway folds templates into patterns](queries/patterns.md)

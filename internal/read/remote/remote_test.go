@@ -220,7 +220,7 @@ func TestASilentRemoteTakesNoMoreThanItsShare(t *testing.T) {
 	}
 	cancel()
 	for range maxOpenRequests {
-		<-ended
+		says(t, <-ended, "did not answer")
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 // Two clusters are judged as one, in which the remote's shards are numbered from firstRemoteShard.
 const firstRemoteShard = 1 << 20
 
-// Spanning is the entry of a Tally for the answers that asked a remote.
-const Spanning = "answers that span clusters"
+// spanning counts each part of an overview too.
+const spanning = "verdicts on several clusters"
 
 type clusterVerdict struct {
 	Name, Status string
@@ -62,8 +62,8 @@ func (j *judge) checkClusters(a *answer) {
 	for _, shard := range remoteAnswered {
 		s.Answered = append(s.Answered, firstRemoteShard+shard)
 	}
-	j.report.Tally[Spanning]++
-	j.report.Tally[Spanning+", "+s.Status]++
+	j.report.Tally[spanning]++
+	j.report.Tally[spanning+", "+s.Status]++
 }
 
 // lacksOnlyAnAbsentRemote reports whether an answer has all that it can while the remote is out.

@@ -88,9 +88,10 @@ Shrinking the light window only while no heavy search ran was tried first. One s
 | --- | --- | --- |
 | the model's hard scene, in ten seeds | 14 | 0 |
 | 36 nodes on six cores, in three floods | about 700 | 10 |
-FAULT
+| 18 nodes on six cores, in two floods: reads that were not complete | 184 | 0 |
 
 Those ten came in 3 s in which no search of the flood was running, and 32 light ones each took over a second. That run also had partial and late answers, so six cores may be too few for the scene.
+With 18 nodes, 10 replies still missed their deadlines, against 14. The same scene with 36 nodes has not been run on more cores.
 
 ## Limits
 

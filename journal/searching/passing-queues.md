@@ -4,7 +4,7 @@
 A search that a few passing queues turn down waits in them, and the window overlooks the wait that the gate allows. The code is in `internal/read/scatter/slowest.go`.
 Trains and equal searches still wait by the longest backlog, as when the fleet measured them.
 
-**In a model of 477 nodes with a zone down, 500 jobs a second are now all served, against 415. They take longer, and the goal of a p99 of 300 ms is missed.** One machine could not show the gain on real processes.
+**In a model of 477 nodes with a zone down, nearly all of 500 jobs a second are now served, against 415. They take longer, and the goal of a p99 of 300 ms is missed.** One machine could not show the gain on real processes.
 
 ## The problem
 
@@ -69,7 +69,17 @@ Each later step was measured alone. The last two have 477 nodes.
 | the mean machine is idle | 21% | 12% |
 | 1,500 offered, as a share of the 540 that it can serve | not run; 368 a second at 240 nodes | 86 and 92%, with none partial |
 
-**The price is time.** A fuller fleet has longer queues. Below the old capacity nothing changes: at 400 a second, the p50 and p99 were 226 and 537 ms before, and 215 and 498 with the third option.
+The committed benchmark then ran both rules on three other fleets of 240 nodes. It offers the whole load from the start.
+
+| offered | before: served, missed; p50, p99 ms; idle | after |
+| --- | --- | --- |
+| 300 | all; 153, 516; 36% | all; 153, 524; 36% |
+| 500 | 411, 18%; 213, 579; 23% | 500, **0.4%**; 300, 672; 13% |
+| 1,500 | 397; 264, 599; 26% | 491; 380, 674; 13% |
+
+So 99.9% at 500 a second holds on some fleets and not on others. The two seconds after a rush were not measured at this size.
+
+**The price is time.** A fuller fleet has longer queues. Below the old capacity nothing changes.
 
 ### Routing gains little
 
@@ -94,8 +104,9 @@ Needing four answers mended all of twelve seeds, but left a robbed pair excused 
 
 `rivals/passing-queues.sh` ran 24 nodes on four shared cores, with a zone dead, 225,000 container lines a shard, and pauses of up to 290 ms. A gateway with each rule took the jobs for 8 s in turn. None of the checked answers was wrong.
 
-| offered | the old rule: served, in each run | the new one |
+| offered | the old rule, in three turns | the new one |
 | --- | --- | --- |
-REAL
+| 300: complete | 94, 92, 91% | 92, 99.9, 100% |
+| 450: served | 262, 307, 436 | 306, 304, 346 |
 
-Those cores were 3 to 7% idle under both rules, since nodes that share cores take up each other's slack. So this shows only that the new rule does no harm. The gain needs a machine for each node.
+Those cores were 2 to 8% idle under both rules, since nodes that share cores take up each other's slack, and other work moved the capacity by half. So this decides nothing. It needs a machine for each node.

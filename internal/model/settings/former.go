@@ -43,8 +43,8 @@ func (s Set) FormerIntake() (_ FormerIntake, recorded Revision, exists bool) {
 	return former, s.find(formerKind, formerKind).Revision, exists
 }
 
-// AsFormerIntake returns what s tells of the requests that have been stored until now.
-func (s Set) AsFormerIntake(now int64) FormerIntake {
+// AsFormerIntake returns what s tells of the requests that have been stored until some time.
+func (s Set) AsFormerIntake(until int64) FormerIntake {
 	type change struct { // Only releases before 0.4.0 list what it altered.
 		Rules  []rules.Rule
 		Names  map[string]string
@@ -52,7 +52,7 @@ func (s Set) AsFormerIntake(now int64) FormerIntake {
 	}
 	var history struct{ Earlier []change }
 	_ = json.Unmarshal(s.find(ruleHistoryKind, ruleHistoryKind).Value, &history)
-	former := FormerIntake{Until: now, Names: pb.Append(nil, new(Of(slices.Concat(s.ofKind(datasetsKind), s.ofKind(Roles.Name))...)))}
+	former := FormerIntake{Until: until, Names: pb.Append(nil, new(Of(slices.Concat(s.ofKind(datasetsKind), s.ofKind(Roles.Name))...)))}
 	former.NamesLedTo, former.RolesWrote = map[string][]string{}, map[string][][]string{}
 	for _, c := range slices.Insert(history.Earlier, 0, change{Rules: s.Rules()}) {
 		isSame := func(list []rules.Rule) bool { return slices.EqualFunc(list, c.Rules, rules.Rule.Equal) }
@@ -67,6 +67,22 @@ func (s Set) AsFormerIntake(now int64) FormerIntake {
 		}
 	}
 	return former
+}
+
+// ReceiptsSince returns a time from which every request is known to have had a receipt, or else now.
+// Releases that save receipts record no change until every member does, and their histories list no rules.
+func (s Set) ReceiptsSince(now int64) int64 {
+	var history struct {
+		Earlier []struct {
+			Rules json.RawMessage
+			Until int64
+		}
+	}
+	_ = json.Unmarshal(s.find(ruleHistoryKind, ruleHistoryKind).Value, &history)
+	if len(history.Earlier) == 0 || history.Earlier[0].Rules != nil {
+		return now
+	}
+	return max(history.Earlier[0].Until, s.WholeRestore().Changed) // A restore may have brought later requests.
 }
 
 // WithFormerIntake records one, in place of any other.

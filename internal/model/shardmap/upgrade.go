@@ -7,7 +7,11 @@ import "github.com/shardlight/shardlight/internal/model/settings"
 func WithUpgrade(s settings.Set, from, to ClusterVersion, now int64) settings.Set {
 	if from < VersionFormerIntake && to >= VersionFormerIntake {
 		if _, _, restored := s.FormerIntake(); !restored {
-			s = s.WithFormerIntake(s.AsFormerIntake(now), now)
+			until := now
+			if from >= VersionReceipts {
+				until = s.ReceiptsSince(now)
+			}
+			s = s.WithFormerIntake(s.AsFormerIntake(until), now)
 		}
 		return s.WithIntakeChange(now)
 	} else if from >= VersionReceipts && to > from {

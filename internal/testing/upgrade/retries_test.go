@@ -5,6 +5,7 @@ package upgrade
 import (
 	"fmt"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -80,7 +81,7 @@ func TestARetryFromBeforeReceiptsIsStoredOnceAcrossChanges(t *testing.T) {
 		r.sendNext("")
 		return r
 	}
-	t.Run("straight from 0.3.3", func(t *testing.T) {
+	startWithChanges := func(t *testing.T) *retries {
 		r := start(t)
 		for _, settings := range []string{
 			`{datasets: {default: {}, a: {aliases: [shop]}, b: {}}, rules: [{match: "service:=web", dataset: b}]}`,
@@ -91,8 +92,22 @@ func TestARetryFromBeforeReceiptsIsStoredOnceAcrossChanges(t *testing.T) {
 			r.sendNext("shop")
 		}
 		r.deleteOneLineOfEach()
+		return r
+	}
+	const lastSettings = `{datasets: {default: {aliases: [shop]}, a: {}, b: {}}, rules: [{match: "service:=mail", dataset: a}]}`
+	t.Run("straight from 0.3.3", func(t *testing.T) {
+		r := startWithChanges(t)
 		r.upgradeTo(clustertest.Binary(t), shardmap.SupportedClusterVersion)
-		r.apply(`{datasets: {default: {aliases: [shop]}, a: {}, b: {}}, rules: [{match: "service:=mail", dataset: a}]}`)
+		r.apply(lastSettings)
+		r.expectNothingNew()
+	})
+	t.Run("by a backup of 0.3.3", func(t *testing.T) {
+		r, backup := startWithChanges(t), filepath.Join(t.TempDir(), "backup")
+		run(t, r.c, "backup", backup)
+		r.c.Stop()
+		r.c = clustertest.Start(t, clustertest.Options{InMemory: true})
+		r.apply(lastSettings)
+		run(t, r.c, "restore", "--yes", backup)
 		r.expectNothingNew()
 	})
 	t.Run("by way of 0.6.0", func(t *testing.T) {

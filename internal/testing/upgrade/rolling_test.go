@@ -164,8 +164,10 @@ func roll(t *testing.T, c *clustertest.Cluster, order []*clustertest.Member, old
 	}
 
 	// Retries from all through the upgrade are stored once. So are those that also cross a change of rules, whether or not they have a receipt.
-	for i := 0; i < len(tr.sent); i += 2 {
-		must(t, tr.send(tr.sent[i]))
+	for i, request := range tr.sent {
+		if i%4 < 2 { // The gateways take turns at first tries, and each half has some of both.
+			must(t, tr.send(request))
+		}
 	}
 	must(t, tr.check())
 	c.Up.Argv[0] = current

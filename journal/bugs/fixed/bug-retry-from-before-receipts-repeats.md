@@ -24,7 +24,24 @@ The last two need no record, so they also serve a cluster whose earlier rules 0.
 
 **Cost.** A cluster that began at version 9 has no record, and asks nothing. Nor does any other, 7 days after its upgrade. Until then, new lines cost one comparison each, against the upgrade's survey.
 Only a chunk that is older than the upgrade, and has no receipt, pays: a run of each recorded list, and a round trip for each distinct division, usually two or three. It also needs those batches' homes, and the archive if its lines are cold.
-A cluster that began at 0.4.0 or later pays that too, since nothing shows that it never ran 0.3.3.
+A cluster that began at 0.4.0 or later may pay that too, since nothing shows that it never ran 0.3.3.
+But a change that such a release recorded shows that receipts had begun. The 7 days then run from the last of those, or from a later restore, so most such clusters ask nothing.
+
+**An independent test** used the real 0.3.3 and 0.6.0. Retries were stored once after a restore of a backup from 0.3.3, with rules and without, and of one from after the upgrade. The 400 still came once the delete was folded.
+`ship` cannot get that 400, since it names a stream. `admin settings` does not show the record, and applying its output changes nothing.
+
+Six nodes in three zones then took keyed backlogs of 500 lines a request, with one rule and one delete. These are wall times on busy cores, from one cluster of each kind.
+
+| a request | began at version 9 | just upgraded from 0.6.0 |
+| --- | --- | --- |
+| CPU of the nodes and the gateway, in three runs of 100 | 2.9 to 5.0 ms | 5.4 to 7.4 ms |
+| beside a dead node | 3.7 ms | 5.1 ms |
+| beside a dead zone | 3.7 ms | 7.6 ms |
+| among cold lines | 4.4 ms | 8.4 ms |
+| the same, with the archive away | 3.1 ms | held |
+| beside a shard that has lost two replicas | saved, since its lines were newer than the last change | held |
+
+The rows that say held are why the 7 days no longer run from the upgrade where the settings show an earlier end.
 
 **Options.**
 

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/pprof"
 	"slices"
@@ -28,6 +29,7 @@ import (
 var (
 	shardSeed    = flag.Uint64("shard-seed", 1, "draws the queries")
 	shardKind    = flag.String("shard-kind", "", "ask only this kind of query, in place of the mix")
+	shardOnly    = flag.String("shard-only", "", "ask only the queries whose text matches this expression")
 	shardWarm    = flag.Int("shard-warm", 600, "how many other jobs fill the node's caches first")
 	shardSlow    = flag.Duration("shard-slow", time.Hour, "log each job that takes more CPU than this")
 	shardProfile = flag.String("shard-profile", "", "write a CPU profile of the timed jobs alone to this name, with the shape and .prof added")
@@ -158,6 +160,10 @@ func (s *benchShard) drawJobs(seed uint64, n int) []shardJob {
 // drawJobsApart returns jobs that are asked one after another, up to a time.
 func (s *benchShard) drawJobsApart(seed uint64, n int, apart time.Duration, end time.Time) (jobs []shardJob) {
 	outage := newOutageJobs(s.lines, seed)
+	var only *regexp.Regexp
+	if *shardOnly != "" {
+		only = regexp.MustCompile(*shardOnly)
+	}
 	queries, kinds := s.lines.Queries(seed), slices.DeleteFunc([]string{*shardKind}, func(kind string) bool { return kind == "" })
 	for i := range n {
 		now := end.Add(-time.Duration(n-i) * apart)
@@ -166,6 +172,9 @@ func (s *benchShard) drawJobsApart(seed uint64, n int, apart time.Duration, end 
 			continue
 		}
 		drawn := queries.Next(shardEnd.Add(-jobRange), shardEnd, kinds...)
+		for only != nil && !only.MatchString(drawn.Filter.String()) {
+			drawn = queries.Next(shardEnd.Add(-jobRange), shardEnd, kinds...)
+		}
 		job := newShardJob(drawn.Filter.String(), now)
 		job.kind = drawn.Kind
 		jobs = append(jobs, job)

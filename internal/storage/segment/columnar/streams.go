@@ -1,8 +1,10 @@
 package columnar
 
 import (
+	"math"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
@@ -118,45 +120,57 @@ func (c *cursor) StreamCodes(column int, streams []table.StreamCount) []uint32 {
 
 // codesOfStreams sets out[i] to the code of streams[i]. The two lists may be the same.
 func (c *cursor) codesOfStreams(column int, streams, out []uint32) {
-	codes := c.keptStreamCodes(column)
-	switch {
-	case codes != nil:
+	switch col := &c.segment.columns[column]; {
+	case col.Entries <= math.MaxUint8 && pickKept[uint8](c, column, streams, out):
+	case col.Entries > math.MaxUint8 && col.Entries <= math.MaxUint16 && pickKept[uint16](c, column, streams, out):
 	case len(streams) < c.segment.streamCount/8:
-		c.codesOf(&c.segment.columns[column]).gather(streams, out)
-		return
+		c.codesOf(col).gather(streams, out)
 	default:
-		codes = c.allStreamCodes(column)
-	}
-	for i, stream := range streams {
-		out[i] = codes[stream]
+		pick(c.allStreamCodes(column), streams, out)
 	}
 }
 
-// keptStreamCodes is allStreamCodes if those are in the cache, and otherwise nil.
-func (c *cursor) keptStreamCodes(column int) []uint32 {
-	bytes := 4 * c.segment.streamCount
-	codes, _ := page.Derived(&c.file, page.StreamCodes, column, bytes, func() ([]uint32, int) { return c.allStreamCodes(column), bytes })
-	return codes
+// pickKept is codesOfStreams, if the cache has the column's codes or wants them. It reports whether that is so.
+// Lines need those of dozens of columns in every segment, so they are kept as narrow as they can be.
+func pickKept[T uint8 | uint16](c *cursor, column int, streams, out []uint32) bool {
+	bytes := int(unsafe.Sizeof(T(0))) * c.segment.streamCount
+	codes, ok := page.Derived(&c.file, page.StreamCodes, column, bytes, func() ([]T, int) {
+		return readStreamCodes[T](c, column), bytes
+	})
+	if ok {
+		pick(codes, streams, out)
+	}
+	return ok
+}
+
+func pick[T uint8 | uint16 | uint32](codes []T, streams, out []uint32) {
+	for i, stream := range streams {
+		out[i] = uint32(codes[stream])
+	}
 }
 
 // allStreamCodes returns a column's code for each stream. The caller must not change them.
 func (c *cursor) allStreamCodes(column int) []uint32 {
-	codes := c.codesOf(&c.segment.columns[column])
+	c.codesOf(&c.segment.columns[column]) // This drops those of another column.
 	if c.streamCodes == nil {
-		all := make([]uint32, c.segment.streamCount)
-		var values packed.Values
-		for from := 0; from < len(all); from += packed.LaneValues {
-			lane := all[from:min(from+packed.LaneValues, len(all))]
-			same := codes.lane(from/packed.LaneValues, rowset.Below(len(lane)), &values)
-			for i := range lane {
-				if same {
-					lane[i] = uint32(values[0])
-				} else {
-					lane[i] = uint32(values[i])
-				}
-			}
-		}
-		c.streamCodes = all
+		c.streamCodes = readStreamCodes[uint32](c, column)
 	}
 	return c.streamCodes
+}
+
+func readStreamCodes[T uint8 | uint16 | uint32](c *cursor, column int) []T {
+	codes, all := c.codesOf(&c.segment.columns[column]), make([]T, c.segment.streamCount)
+	var values packed.Values
+	for from := 0; from < len(all); from += packed.LaneValues {
+		lane := all[from:min(from+packed.LaneValues, len(all))]
+		same := codes.lane(from/packed.LaneValues, rowset.Below(len(lane)), &values)
+		for i := range lane {
+			if same {
+				lane[i] = T(values[0])
+			} else {
+				lane[i] = T(values[i])
+			}
+		}
+	}
+	return all
 }

@@ -25,7 +25,8 @@ type Pause func() error
 // returned or noted. Whoever owns the Meter must defer Catch.
 type Meter struct {
 	Pause Pause
-	spent int
+	// spent is the work since the last pause, and before is all the work up to that.
+	spent, before int
 }
 
 type abandoned struct{ error }
@@ -40,8 +41,16 @@ func (m *Meter) Spend(work int) {
 	}
 }
 
+// Spent returns all the work that has been counted.
+func (m *Meter) Spent() int {
+	if m == nil {
+		return 0
+	}
+	return m.before + m.spent
+}
+
 func (m *Meter) pause() {
-	m.spent = 0
+	m.spent, m.before = 0, m.before+m.spent
 	if m.Pause == nil {
 		return
 	}

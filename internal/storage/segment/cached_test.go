@@ -165,3 +165,53 @@ func TestManyPatternsChangeNoAnswer(t *testing.T) {
 		checkCountIn(t, map[string]Source{"cached": s}, records, source)
 	}
 }
+
+// Arrays among the rare fields repeat their words, which makes those costly. They are cached from a search of all rows, but not from that of one service.
+func TestCostlyLeavesChangeNoAnswer(t *testing.T) {
+	t.Parallel()
+	w, words := newWorld(3), []string{"key", "state", "packed", "id", "sent"}
+	word := func() string { return words[w.IntN(len(words))] }
+	records := make([]line.Record, 8000)
+	for i := range records {
+		service := w.IntN(6)
+		records[i] = line.Record{Message: fmt.Sprintf("step %c %s", 'g'+(service+w.IntN(2))%6, word()), Fields: []line.Field{{Name: "service", Value: fmt.Sprint("s", service)}}}
+		if service < 2 || w.IntN(3) == 0 {
+			var items []string
+			for range 1 + w.IntN(8) {
+				items = append(items, fmt.Sprintf(`{"%s_%s":"%s"}`, word(), word(), word()))
+			}
+			records[i].Fields = append(records[i].Fields, line.Field{Name: fmt.Sprint("x", w.IntN(300)), Value: "[" + strings.Join(items, ",") + "]"})
+		}
+	}
+	s := segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))
+	UseCache(s, NewCache(64<<20))
+	for range race.Trials(60) {
+		text := []string{word(), word() + "_" + word(), fmt.Sprintf(`%s":"%s"},{"%s`, word(), word(), word())}[w.IntN(3)]
+		for _, source := range []string{fmt.Sprintf("service:s%d %s", w.IntN(6), query.Quote(text)), query.Quote(text)}[:1+w.IntN(2)] {
+			checkCountIn(t, map[string]Source{"cached": s}, records, source)
+		}
+	}
+}
+
+// The cache keeps a column's code for each stream in one byte if that is enough, and otherwise in two.
+func TestCachedCodesOfStreamsSpellEveryValue(t *testing.T) {
+	t.Parallel()
+	for _, hosts := range []int{255, 256} {
+		fieldsOf := func(i int) []line.Field {
+			return []line.Field{{Name: "host", Value: fmt.Sprint("h", i%hosts)}, {Name: "pod", Value: fmt.Sprint("p", i%hosts)}}
+		}
+		s := segmentOf(t, tableOf(t, 20*hosts, func(i int) line.Record { return line.Record{Time: int64(i), Message: "m", Fields: fieldsOf(i)} }))
+		UseCache(s, NewCache(64<<20))
+		for range 4 {
+			lines, err := scanAll(t, s.Scan(NewPlan(syntax.MustParse("*").Plan), allKeys, false), false)
+			if err != nil || len(lines) != 20*hosts {
+				t.Fatalf("%d hosts: %d lines (%v)", hosts, len(lines), err)
+			}
+			for i, l := range lines {
+				if !slices.Equal(l.Fields, fieldsOf(i)) {
+					t.Fatalf("%d hosts: line %d has %v", hosts, i, l.Fields)
+				}
+			}
+		}
+	}
+}

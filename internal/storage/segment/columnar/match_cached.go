@@ -11,30 +11,49 @@ import (
 // Those depend on the file alone. Times, datasets, deletes and masks are applied to the result.
 
 func (c *cursor) Match(leaf *table.Leaf, live rowset.Set) {
-	if rows, ok := c.cachedRows(leaf, live); ok {
-		rows.Narrow(live)
-		c.file.Meter.Spend(len(live))
+	if leaf.Key == "" {
+		c.match(leaf, live)
 		return
 	}
-	c.match(leaf, live)
-}
-
-func (c *cursor) cachedRows(leaf *table.Leaf, live rowset.Set) (_ rowset.Frozen, ok bool) {
-	if leaf.Key == "" {
-		return rowset.Frozen{}, false
-	}
-	const usualBytes, frozenBytes = 8 << 10, 96
-	get := func(when page.When) (rowset.Frozen, bool) {
-		return page.DerivedByName(&c.file, page.LeafRows, leaf.Key, usualBytes, when, func() (rowset.Frozen, int) {
+	rows, ok := c.cachedRows(leaf, page.Never, nil)
+	if !ok {
+		rows, ok = c.cachedRows(leaf, leaf.WhenToCache(live, c.lines), func() rowset.Frozen {
 			defer c.sets.Release(c.sets.Mark())
 			all := c.sets.Full(c.lines)
 			c.match(leaf, all)
-			rows := rowset.Freeze(all)
-			return rows, frozenBytes + rows.Bytes()
+			return rowset.Freeze(all)
 		})
 	}
-	if rows, ok := get(page.Never); ok {
-		return rows, true
+	if !ok {
+		c.matchAndKeep(leaf, live)
+		return
 	}
-	return get(leaf.WhenToCache(live, c.lines))
+	rows.Narrow(live)
+	c.file.Meter.Spend(len(live))
+}
+
+// matchAndKeep is match. If that happens to find all of a leaf's rows, and takes long, they are cached at once.
+// What makes a leaf costly is that many lines have its words, and those are also the likeliest to be asked for again.
+func (c *cursor) matchAndKeep(leaf *table.Leaf, live rowset.Set) {
+	isAll, before := live.Count() == c.lines, c.file.Meter.Spent()
+	c.match(leaf, live)
+	work := c.file.Meter.Spent() - before
+	if !isAll || work < costlyWork {
+		return
+	}
+	if bytes := min(4*live.Count(), c.lines/8); work >= bytes {
+		c.cachedRows(leaf, page.AtOnce, func() rowset.Frozen { return rowset.Freeze(live) })
+	}
+}
+
+// costlyWork is an eighth of the work between two pauses. See journal/storage/two-shards-one-cache.md.
+const costlyWork = 8 << 10
+
+// cachedRows calls find if the cache lacks the leaf's rows, and wants them.
+func (c *cursor) cachedRows(leaf *table.Leaf, when page.When, find func() rowset.Frozen) (_ rowset.Frozen, ok bool) {
+	const usualBytes, frozenBytes = 8 << 10, 96
+	return page.DerivedByName(&c.file, page.LeafRows, leaf.Key, usualBytes, when, func() (rowset.Frozen, int) {
+		rows := find()
+		return rows, frozenBytes + rows.Bytes()
+	})
 }

@@ -29,6 +29,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Rank forms of query by cost, and fix the worst](storage/forms-of-query.md)
 - [What a job costs a node beside matching its text](storage/node-roofline.md)
 - [Pass over groups, and count only what has changed](storage/flat-profile.md)
+- [Narrow the streams' codes, and keep costly leaves](storage/two-shards-one-cache.md)
 - [Field names are merged as sorted lists, cached by the half minute, and sent only when they change](storage/field-names.md)
 - [Day-old segments are compressed, not rebuilt](storage/dense.md)
 - [Old segments are converted a full piece at a time, and searched in small parts until then](storage/converting.md)

@@ -26,27 +26,42 @@ type (
 // sourceEndpoint is Endpoint for a body that is a msg.SourceRequest.
 func (s *Service) sourceEndpoint(name string, check checkSource) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		budget := s.NewBudget(r)
-		asked, serve, err := s.readSource(r.Context(), http.MaxBytesReader(w, r.Body, msg.MaxSourceBytes), budget, check)
-		if err != nil {
+		if err := s.answerSource(w, r, name, check); err != nil {
 			outcome := "invalid"
 			if errors.Is(err, ErrBusy) {
 				outcome = string(api.Busy)
 			}
 			s.metrics.count(name, outcome)
 			refuse(w, name, &Refusal{Err: err})
-			return
 		}
-		s.answer(w, r, sourceRequest(name, asked, budget), serve)
 	})
 }
 
-// readSource decodes and checks a request. A long one takes its turn, as a long query does.
-func (s *Service) readSource(ctx context.Context, r io.Reader, budget scatter.Budget, check checkSource) (*msg.SourceRequest, serveSource, error) {
-	body, err := io.ReadAll(r)
+// answerSource returns an error if the request does not come to be a call.
+// The port bounds the memory of a body until it is whole. From then on a large one is in the pool, since it may wait long.
+func (s *Service) answerSource(w http.ResponseWriter, r *http.Request, name string, check checkSource) error {
+	const smallBytes, copies = 64 << 10, 3 // as read, decoded and bound
+	budget := s.NewBudget(r)
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, msg.MaxSourceBytes))
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
+	if len(body) > smallBytes {
+		held := s.Hold(r.Context())
+		defer held.Release()
+		if !held.Take(copies * len(body)) {
+			return ErrBusy
+		}
+	}
+	asked, serve, err := s.decodeSource(r.Context(), body, budget, check)
+	if err == nil {
+		s.answer(w, r, sourceRequest(name, asked, budget), serve)
+	}
+	return err
+}
+
+// decodeSource decodes and checks a request. A long one takes its turn, as a long query does.
+func (s *Service) decodeSource(ctx context.Context, body []byte, budget scatter.Budget, check checkSource) (*msg.SourceRequest, serveSource, error) {
 	budget.Timeout = DefaultTimeout
 	endTurn, ok := s.awaitParseTurn(ctx, len(body), budget)
 	if !ok {

@@ -360,3 +360,31 @@ func FuzzSource(f *testing.F) {
 		}
 	})
 }
+
+func TestALargeRequestOfAClusterWaitsInThePool(t *testing.T) {
+	const pool = 64 << 20
+	r := newRig(t, rigConfig{shards: 1, config: Config{MemoryBytes: pool}})
+	large := roundOf(&msg.Tail{Plan: encodedPlan(t, "*")})
+	large.Cursor = strings.Repeat("a", msg.MaxSourceBytes/2)
+	body := large.Encode()
+	// Each request sends the next from where it would ask for admission, so all of them wait at once.
+	var post func() int
+	waiting, refusal := 0, 0
+	handler := r.service.SourceTail(func(*Call, query.Encoded) error {
+		if waiting++; waiting*len(body) <= pool {
+			refusal = max(post(), refusal)
+		}
+		return nil
+	})
+	post = func() int {
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, msg.SourceTailPath, bytes.NewReader(body)))
+		return w.Code
+	}
+	if post(); waiting < 2 || refusal != http.StatusTooManyRequests {
+		t.Errorf("%d requests of %d MiB wait beside a pool of %d MiB, and the next gets %d", waiting, len(body)>>20, pool>>20, refusal)
+	}
+	if held := r.service.Load().MemoryBytes; held != 0 {
+		t.Errorf("%d bytes are still held", held)
+	}
+}

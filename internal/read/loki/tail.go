@@ -103,13 +103,16 @@ func (t *tail) Send(part []byte, _ bool) error {
 	return nil
 }
 
-// idOf returns the ID in a record, or "" if that is no log line.
+// idOf returns the ID in a record, or "" if that is no log line. It adds any cluster's name, since two clusters can have one ID.
 func idOf(record []byte) string {
 	rest, isLine := bytes.CutPrefix(record, []byte(`{"id":"`))
-	if id, _, _ := bytes.Cut(rest, []byte(`"`)); isLine {
-		return string(id)
+	if !isLine {
+		return ""
 	}
-	return ""
+	head, _, _ := bytes.Cut(rest, []byte(`,"dataset":"`))
+	id, _, _ := bytes.Cut(head, []byte(`"`))
+	_, cluster, _ := bytes.Cut(head, []byte(`,"cluster":`))
+	return string(id) + string(cluster)
 }
 
 // take handles one whole record. It sends a message when that is full, and at a checkpoint.

@@ -25,9 +25,12 @@ type Script struct {
 	Words []byte
 }
 
-// starts returns the offset of each word, and then the length of data.
-func starts(data []byte) []int {
-	offsets := make([]int, 1, len(data)+1)
+// usualWords is more than most messages have, so their offsets stay on the stack.
+const usualWords = 192
+
+// starts returns the offset of each word, and then the length of data, in room if they fit.
+func starts(room *[usualWords]int, data []byte) []int {
+	offsets := room[:1]
 	for i, b := range data {
 		if b < 128 || i == len(data)-1 {
 			offsets = append(offsets, i+1)
@@ -38,7 +41,7 @@ func starts(data []byte) []int {
 
 // Between returns the script that makes next from old.
 func Between(old, next []byte) (s Script) {
-	from, to := starts(old), starts(next)
+	from, to := starts(new([usualWords]int), old), starts(new([usualWords]int), next)
 	alike := func(i, j int) (words int) {
 		for i+1 < len(from) && j+1 < len(to) && string(old[from[i]:from[i+1]]) == string(next[to[j]:to[j+1]]) {
 			i, j, words = i+1, j+1, words+1
@@ -77,7 +80,7 @@ func (s *Script) Add(other Script) {
 // Next takes the first message's steps off s, and makes that message from old. It fails if they
 // do not fit, or would make more than limit bytes. Steps that were meant for another message may well fit.
 func (s *Script) Next(old []byte, limit int) (next []byte, ok bool) {
-	from, at := starts(old), 0
+	from, at := starts(new([usualWords]int), old), 0
 	next = make([]byte, 0, len(old)+len(old)/2)
 	for len(s.Steps) > 0 && len(next) <= limit {
 		step := s.Steps[0]

@@ -21,6 +21,8 @@ const (
 	// mapFormatVersion need not rise again: a later format waits for a cluster version, which keeps out earlier programs.
 	mapFormatVersion = 3
 	mapHeaderSize    = 12
+	// usualEntryBytes is a little more than a node or a shard takes. A buffer that grew by steps would allocate five times the map.
+	usualEntryBytes = 96
 )
 
 // ErrDamagedMap reports stored bytes that are not a whole map.
@@ -93,14 +95,16 @@ func (m *Map) withoutSettings() *bareMap {
 }
 
 // Encode returns the map's stored form.
-func (m *Map) Encode() []byte { return encode(m) }
+func (m *Map) Encode() []byte { return encode(m, m.usualBytes()) }
 
 // EncodeWithoutSettings is Encode, for a store that keeps the settings apart, as pb.Append gives them.
 // They are far larger than a change to the map, and seldom change.
-func (m *Map) EncodeWithoutSettings() []byte { return encode(m.withoutSettings()) }
+func (m *Map) EncodeWithoutSettings() []byte { return encode(m.withoutSettings(), m.usualBytes()) }
 
-func encode(body pb.Walker) []byte {
-	data := pb.Append(make([]byte, mapHeaderSize), body)
+func (m *Map) usualBytes() int { return usualEntryBytes * (len(m.Nodes) + len(m.Shards)) }
+
+func encode(body pb.Walker, room int) []byte {
+	data := pb.Append(make([]byte, mapHeaderSize, mapHeaderSize+room), body)
 	copy(data, mapMagic)
 	binary.LittleEndian.PutUint32(data[4:], mapFormatVersion)
 	binary.LittleEndian.PutUint32(data[8:], checksum(data))

@@ -25,7 +25,7 @@ func (o *oldMap) Walk(c *pb.Codec) {
 }
 
 func (o oldMap) migrated(t *testing.T, format uint32) *Map {
-	data := encode(&o)
+	data := encode(&o, 0)
 	binary.LittleEndian.PutUint32(data[4:], format)
 	binary.LittleEndian.PutUint32(data[8:], checksum(data))
 	m, err := Decode(data)

@@ -127,6 +127,20 @@ func (m *Map) Node(id NodeID) *Node {
 	return &m.Nodes[id-1]
 }
 
+// SameSites reports whether two maps have the same nodes in use, each in the same place. Their health may differ. other may be nil.
+func (m *Map) SameSites(other *Map) bool {
+	if other == nil || m.Cluster != other.Cluster || len(m.Nodes) != len(other.Nodes) {
+		return false
+	}
+	for i := range m.Nodes {
+		a, b := &m.Nodes[i], &other.Nodes[i]
+		if a.Name != b.Name || a.Address != b.Address || a.Zone != b.Zone || a.Machine != b.Machine || (a.State == Removed) != (b.State == Removed) {
+			return false
+		}
+	}
+	return true
+}
+
 // NodeNamed returns the node of that name that has not been removed, or nil.
 func (m *Map) NodeNamed(name string) *Node {
 	for i := range m.Nodes {

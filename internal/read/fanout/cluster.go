@@ -140,6 +140,12 @@ func (c *Cluster) LightBacklog(now scatter.Time) msg.Backlog {
 func (c *Cluster) adopt(m *shardmap.Map) {
 	c.nodesMu.Lock()
 	defer c.nodesMu.Unlock()
+	if old := c.topology.Load(); old != nil && m.SameSites(old.Map) && samePlaces(m.Shards, old.Shards) {
+		v := *old // Most versions move nothing.
+		v.Map = m
+		c.topology.Store(&v)
+		return
+	}
 	v := &topology{Map: m, replicas: make([][]*scatter.Node, len(m.Shards)), byID: map[shardmap.NodeID]*scatter.Node{}}
 	nodes := map[wire.Target]*scatter.Node{}
 	for i, order := range preferences(m.Shards) {

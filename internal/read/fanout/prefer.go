@@ -34,15 +34,32 @@ func preferences(shards []shardmap.Shard) [][]shardmap.NodeID {
 // places lists a shard's members and, if it is short, the one that it dropped last.
 func places(s *shardmap.Shard) []shardmap.NodeID {
 	nodes := slices.Clone(s.Members)
-	switch {
-	case len(nodes) == shardmap.Copies:
-	case s.Leaving != 0:
-		nodes = append(nodes, s.Leaving)
-	case len(s.Retired) > 0:
-		nodes = append(nodes, s.Retired[len(s.Retired)-1])
+	if n := dropped(s); n != 0 {
+		nodes = append(nodes, n)
 	}
 	slices.Sort(nodes)
 	return nodes
+}
+
+// dropped returns the node that keeps a place in a short shard, or 0.
+func dropped(s *shardmap.Shard) shardmap.NodeID {
+	switch {
+	case len(s.Members) == shardmap.Copies:
+		return 0
+	case s.Leaving == 0 && len(s.Retired) > 0:
+		return s.Retired[len(s.Retired)-1]
+	default:
+		return s.Leaving
+	}
+}
+
+// samePlaces reports whether the shards have the same members and places in both lists.
+func samePlaces(a, b []shardmap.Shard) bool {
+	same := len(a) == len(b)
+	for i := 0; same && i < len(a); i++ {
+		same = slices.Equal(a[i].Members, b[i].Members) && dropped(&a[i]) == dropped(&b[i])
+	}
+	return same
 }
 
 // assignment gives each shard to one of its choices.

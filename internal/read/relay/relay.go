@@ -44,6 +44,8 @@ type Relay struct {
 
 	pool    *wire.Pool
 	relayed prometheus.Counter
+	// followed is the last map that Follow was given.
+	followed *shardmap.Map
 
 	mu         sync.Mutex
 	links      map[shardmap.NodeID]*wire.Link
@@ -69,8 +71,12 @@ func New(security wire.Security, metrics prometheus.Registerer) *Relay {
 func (r *Relay) Close() { r.pool.Close() }
 
 // Follow connects to the sector of the named node, which is this one. Its own
-// requests take the same way as the others', so that their replies share packets.
+// requests take the same way as the others', so that their replies share packets. Calls must not overlap.
 func (r *Relay) Follow(m *shardmap.Map, name string) {
+	same := m.SameSites(r.followed)
+	if r.followed = m; same {
+		return
+	}
 	links, keep := map[shardmap.NodeID]*wire.Link{}, map[wire.Target]bool{}
 	for _, sector := range Sectors(m, r.SectorSize) {
 		if len(sector) > 1 && slices.ContainsFunc(sector, func(n *shardmap.Node) bool { return n.Name == name }) {

@@ -104,8 +104,10 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 	for _, id := range m.ProbeTargets(self.ID) {
 		peers[wire.NodeTarget(m, id)] = true
 	}
-	for _, shard := range m.Shards {
-		held, sources := shard.Holds(a.Self), host.Peers(shard)
+	for i := range m.Shards {
+		shard := &m.Shards[i] // A copy would go to the heap, for every shard of the cluster.
+		held := shard.Holds(a.Self)
+		var sources []shardmap.NodeID
 		if d := r.replicas.Get(shard.ID); d != nil {
 			held, sources = d.Follow(a)
 			r.found = slices.DeleteFunc(r.found, func(id line.ShardID) bool { return id == shard.ID })
@@ -115,7 +117,8 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 				r.start(shard.ID, func() { r.delete(d) })
 			}
 		} else if held || slices.Contains(r.found, shard.ID) {
-			r.start(shard.ID, func() { r.open(ctx, a, shard) })
+			sources = host.Peers(*shard)
+			r.start(shard.ID, func() { r.open(ctx, a, *shard) })
 		}
 		for _, id := range sources {
 			if peer := m.Node(id); held && peer != nil && id != a.Self {

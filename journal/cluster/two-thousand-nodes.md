@@ -68,7 +68,7 @@ The median took 300 ms and the worst 1,361, on cores that others shared. No fixe
 
 **2,001 real agents in one process,** with real control and no replicas, had all joined 5 s after the election. They then **did not finish forming in 150 s,** on eight cores that others shared.
 Each agent needs at least 60 CPU-ms for the maps of a forming, so heartbeats came late. Control marked nodes down and up, which made 700 maps and more work, and changed hands three times. That reading is from control's counters, and not from a profile.
-This is 250 nodes a core, so it says little of a fleet. But nothing slows the maps when members fall behind on them, and a starved cluster may stay so. Sending a node no further map until it has reported the last would be the thing to try.
+This is 250 nodes a core, so it says little of a fleet. But nothing slows the maps when members fall behind on them, and a starved cluster may stay so. Sending a node no further map until it has reported the last was [tried and not kept](#what-a-version-costs-a-member).
 
 ## 2,013 processes on 33 machines
 
@@ -87,7 +87,36 @@ Then 10 jobs a second ran on 3,000 container lines a shard, with 1% of requests 
 None of 4,260 checked answers was wrong. Control sent 36 MB in the 50 s after the loss, in 139 maps.
 
 **So the goal of complete jobs through the loss is missed.** The suspect is the 61 nodes on a machine, which each decode and store every map: one machine's load average was 33 on its 8 cores, and control marked some living nodes down and up again.
-That is not proved. 477 nodes with a machine each lost no job when their zone stopped. A loss's maps cost a node 90 to 140 ms of CPU with edits, where they cost 25 to 40 before, so fewer and cheaper maps are the thing to try.
+That is not proved. 477 nodes with a machine each lost no job when their zone stopped. A loss's maps cost a node 90 to 140 ms of CPU with edits, where they cost 25 to 40 before, so fewer and cheaper maps were tried next.
+
+## What a version costs a member
+
+These are at about 2,000 nodes, on one core of a busy EPYC. `BenchmarkMapsOfALoss` gives an agent four versions that each change every shard, and encodes each for saving. Each row adds one change, and has three alternating runs.
+
+| a node's loss | CPU-ms | MB allocated | allocations |
+| --- | --- | --- | --- |
+| before | 35 to 41 | 23.3 | 252,000 |
+| an edit's word offsets stay on the stack | 26 to 29 | 18.2 | 244,000 |
+| `pb.Map` sorts its keys on the stack | 27 | 16.2 | 100,000 |
+| the saved form's buffer is sized at once | **21 to 23** | 13.0 | 100,000 |
+
+Most versions move nothing: they record marks, or a node's health. Yet each rebuilt every table. These are single runs, and the last two were of the code lifted into a benchmark that was not kept.
+
+| for each such version | before | now |
+| --- | --- | --- |
+| A gateway chose first replicas and sectors afresh, which also ended every relay's term (`BenchmarkAdopt`) | 10 ms and 2.6 MB | 0.03 ms. It compares the sites and places, and keeps its tables |
+| A node sorted the fleet to find its sector | 0.43 ms | 0.01 |
+| A node's reconciler copied every shard to the heap, and listed its peers | 0.33 ms and 0.7 MB | under 0.08 |
+
+**The cost still follows the map's size, with a small factor.** A version that changes one node and one shard takes an agent 0.5 ms, mostly to copy the two flat lists that every reader indexes. One that concerns the node is still saved whole, before the node acts on it.
+A log of deltas on disk would spare about a quarter of that CPU and none of its fsyncs, for a new stored form. It was not built.
+
+**One map in flight was not kept** ([patch](../rivals/one-map-in-flight.patch)). In `BenchmarkFleet` at 2,001 nodes, run twice, a loss took 10,600 updates in place of 12,800, and 57 MB in place of 60. But it made 11 versions in place of 10, and the return 29 or 30 in place of 23.
+A member reports early only if its own reports change, so one that keeps up could wait a second for a shrink. Holding back only from members that are late would gain little, since the backlog has bounds already.
+Control sends nothing to a member that has been silent for 2.5 s, and then one delta. An agent saves and publishes only the newest map that it has. That benchmark's members are never starved, so this is from reading.
+
+**Maps may not be the main cause of the miss.** At 140 ms each, 61 nodes need 1.1 s of their machine's 8 cores, which does not explain 50 s of trouble. The 139 maps came to 36 MB, and an orderly loss in which no gateway dies needs about 26.
+The survivors also take half as many searches again, on replicas with cold caches, and a machine's nodes share one disk for their fsyncs. A profile of a survivor would decide.
 
 ## The basis of the sizes for 5 million lines a second
 

@@ -74,7 +74,8 @@ func (r *Relay) Close() { r.pool.Close() }
 // requests take the same way as the others', so that their replies share packets. Calls must not overlap.
 func (r *Relay) Follow(m *shardmap.Map, name string) {
 	same := m.SameSites(r.followed)
-	if r.followed = m; same {
+	r.followed = m
+	if same {
 		return
 	}
 	links, keep := map[shardmap.NodeID]*wire.Link{}, map[wire.Target]bool{}

@@ -33,11 +33,7 @@ func (h *Hidden) BatchesIn(s Source, pause query.Pause) (map[line.Pos]DeletedLin
 	}
 	return batches, table.Use(t, pause, func(c table.Cursor, sets *rowset.Arena) {
 		hidden, lines := h.examine(t, c, sets).rows, int(t.Info().Lines)
-		erased := sets.New(lines)
-		if tombstones.mayMatch(c) {
-			erased.AddRange(0, lines)
-			tombstones.filter(c, sets, erased)
-		}
+		erased := tombstonesIn(c, sets, lines)
 		origins := make([]table.Origin, rowsBetweenPauses)
 		for rows := range slices.Chunk(hidden, len(origins)) {
 			c.Origins(rows, origins[:len(rows)])
@@ -53,4 +49,33 @@ func (h *Hidden) BatchesIn(s Source, pause query.Pause) (map[line.Pos]DeletedLin
 			}
 		}
 	})
+}
+
+// tombstonesIn returns the rows that are tombstones or receipts.
+func tombstonesIn(c table.Cursor, sets *rowset.Arena, lines int) rowset.Set {
+	rows := sets.New(lines)
+	if tombstones.mayMatch(c) {
+		rows.AddRange(0, lines)
+		tombstones.filter(c, sets, rows)
+	}
+	return rows
+}
+
+// Erased returns a segment with a tombstone for each hidden line, or nil if only Reload can give that. The result is only for Write and Digest.
+func (h *Hidden) Erased(s Segment, pause query.Pause) (Source, error) {
+	current, ok := s.(segment)
+	if info := s.Info(); !ok || info.Lines > MaxLines || info.TextBytes > MaxTextBytes {
+		return nil, nil
+	}
+	var rows []uint32
+	err := table.Use(current.table, pause, func(c table.Cursor, sets *rowset.Arena) {
+		hidden := slices.Clone(h.rows(current.table, c, sets))
+		done := tombstonesIn(c, sets, int(s.Info().Lines))
+		rows = slices.DeleteFunc(hidden, func(row uint32) bool { return done.Has(int(row)) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	t, err := table.Erased(current.table, rows, pause)
+	return source{t}, err
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -60,10 +61,15 @@ func excerptInto(t *testing.T, m, all *model, s Source, positions []line.Pos) So
 		records, _ := DecodeBatch(b.Payload)
 		m.add(b, records)
 	}
-	// A value that no row has would be text of another batch, which a delete could not reach.
-	err = table.Use(excerpt.(source).table, nil, func(c table.Cursor, _ *rowset.Arena) {
+	checkEveryValueIsUsed(t, excerpt)
+	return excerpt
+}
+
+// checkEveryValueIsUsed fails for a value that no row has, which would be text that a delete could not reach.
+func checkEveryValueIsUsed(t *testing.T, s Source) {
+	err := table.Use(s.(source).table, nil, func(c table.Cursor, _ *rowset.Arena) {
 		for column, about := range c.Columns() {
-			entries, used := 0, int(excerpt.Info().Lines)
+			entries, used := 0, int(s.Info().Lines)
 			c.Entries(column, func(values []string) { entries += len(values) })
 			if column != table.Message {
 				codes := append(c.AllCodes(column, make([]uint32, used)), 0)
@@ -77,5 +83,76 @@ func excerptInto(t *testing.T, m, all *model, s Source, positions []line.Pos) So
 	if err != nil {
 		t.Fatal(err)
 	}
-	return excerpt
+}
+
+func TestErasingByColumnGivesWhatErasingEachBatchDoes(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+uint64(seeds()); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(seed)
+			m, sources := w.sources(t)
+			s := sources[[]string{"sealed", "merged", "dense"}[w.IntN(3)]].(Segment)
+			plan := []line.Record{{Time: m.lines[0].Time, Fields: []line.Field{{Name: deletion.TombstoneField, Value: "a plan"}}}}
+			receipt := newBatch(1<<41, plan)
+			receipt.Dataset = line.Receipts
+			if w.IntN(2) == 0 {
+				m.add(receipt, plan)
+				s = segmentOf(t, s, memtableOf(t, s.Info().Last+1, []*line.Batch{receipt}).Snapshot())
+			}
+			for range 3 { // The later rounds meet tombstones, with a column and without.
+				set := someOf(t, m, []int{1, 3, 400}[w.IntN(3)], w)
+				erased, err := Hide(set, nil).Erased(s, nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				checkEveryValueIsUsed(t, erased)
+				m, s = blanked(t, m, set), segmentOf(t, erased)
+				checkBatches(t, "the erased segment", s, m, w)
+				if got, want := digestOf(t, s), digestOf(t, memtableOf(t, s.Info().First, m.batches).Snapshot()); got != want {
+					t.Fatal("the erased segment has other lines")
+				}
+			}
+		})
+	}
+}
+
+// someOf returns a delete of the first line, and of one in so many of the others.
+func someOf(t *testing.T, m *model, oneIn int, w *world) deletion.Set {
+	var keys []line.Key
+	for i, l := range m.lines {
+		if i == 0 || w.IntN(oneIn) == 0 {
+			keys = append(keys, l.Key())
+		}
+	}
+	r, err := deletion.Decode(deletion.Encode(keys))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return deletion.Set{r}
+}
+
+func blanked(t *testing.T, before *model, set deletion.Set) *model {
+	m := new(model)
+	for _, b := range before.batches {
+		b, err := Blanked(b, set)
+		if err != nil {
+			t.Fatal(err)
+		}
+		records, _ := DecodeBatch(b.Payload)
+		for i := range records {
+			if deletion.IsTombstone(&records[i]) {
+				records[i].Fields = nil // No list of fields has its name.
+			}
+		}
+		m.add(b, records)
+	}
+	return m
+}
+
+func digestOf(t *testing.T, s Source) uint64 {
+	sum, err := Digest(nil, s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sum
 }

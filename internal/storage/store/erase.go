@@ -201,18 +201,18 @@ func (s *Store) eraseSegmentAfter(pos line.Pos) (checked line.Pos, unsealed bool
 	case p.file == nil:
 		return pos, true, nil
 	}
-	return pos, false, s.rewriteBlanked(p.file) // The next steps check what has taken its place.
+	return pos, false, s.rewriteBlanked(p.file, snap.hidden) // The next steps check what has taken its place.
 }
 
 // rewriteBlanked replaces a segment with one whose deleted lines are blank or gone. The caller holds mergeMu and a snapshot.
-func (s *Store) rewriteBlanked(old *file) error {
+func (s *Store) rewriteBlanked(old *file, hidden *segment.Hidden) error {
 	if !s.hasRoomFor(old.bytes) {
 		return ErrDiskFull
 	}
 	if c := &s.conversion; c.current != nil && c.current.old == old {
 		c.abandon()
 	}
-	r := &rewrite{store: s, old: old, pause: s.shared.newErasePause(), grams: !old.source.Dense()}
+	r := &rewrite{store: s, old: old, pause: s.shared.newErasePause(), grams: !old.source.Dense(), hidden: hidden}
 	if _, err := r.list(s.Deleted().Removes); err != nil {
 		return err
 	}

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -323,5 +325,39 @@ func TestADeleteRemovesTheBatchesThatHadExpired(t *testing.T) {
 		must(t, err)
 		settle(t, s)
 		checkShown(t, s, append(left, 0), "*")
+	}
+}
+
+func TestAnErasureReportsTheDamageThatItMeets(t *testing.T) {
+	const batches = 20
+	whole := vfs.NewMem()
+	s := openManual(t, whole)
+	fill(t, s, 0, batches)
+	must(t, s.Flush())
+	first := s.view.files[0]
+	path, size := s.path(first.name()), uint64(first.bytes)
+	must(t, s.Close())
+	reported := 0
+	for at := uint64(0); at < size; at += size / 16 {
+		fs := whole.Clone()
+		s := openManual(t, fs)
+		s.Delete(deletion.Set{recordOf(t, batches, doomed)})
+		flip := sync.OnceFunc(func() { fs.FlipBit(path, 8*at) })
+		fs.SetHook(func(op vfs.Op, _ string) error {
+			if op == vfs.OpCreate { // Only the writing of the new segment is then left to find it.
+				flip()
+			}
+			return nil
+		})
+		for worked, err := true, error(nil); worked && err == nil; {
+			if worked, err = s.Step(); errors.Is(err, ErrDamaged) {
+				reported++
+			} else if err != nil {
+				t.Errorf("damage at byte %d gives %v", at, err)
+			}
+		}
+	}
+	if reported == 0 {
+		t.Error("the erasure met no damage")
 	}
 }

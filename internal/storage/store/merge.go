@@ -165,16 +165,8 @@ func (s *Store) replaceRun(run []*file, r recipe) (worked bool, err error) {
 		return false, nil // the next seal asks again
 	}
 	merged, err := s.writeSegment(s.shared.newPause(), r)
-	if isDamage(err) {
-		// The error does not say which file it is about.
-		for _, f := range run {
-			if cause := f.source.Verify(); cause != nil {
-				err = s.readFailed(f, cause)
-			}
-		}
-	}
 	if err != nil {
-		return true, err
+		return true, s.writeFailed(err, run...)
 	}
 	if !s.replace(run, merged) {
 		closeFiles([]*file{merged})
@@ -187,6 +179,18 @@ func (s *Store) replaceRun(run []*file, r recipe) (worked bool, err error) {
 		err = nil // Discard commits it
 	}
 	return true, err
+}
+
+// writeFailed looks for damage in the files that a segment was being written from, since the error does not say which it is about.
+func (s *Store) writeFailed(err error, from ...*file) error {
+	if isDamage(err) {
+		for _, f := range from {
+			if cause := f.source.Verify(); cause != nil {
+				err = s.readFailed(f, cause)
+			}
+		}
+	}
+	return err
 }
 
 // replace swaps a run for its rewritten form, unless part of it has expired or

@@ -29,6 +29,8 @@ type rewrite struct {
 	pause func()
 	// grams asks for the index that a merge adds, since the pieces may be too large for another merge.
 	grams bool
+	// hidden, if set, has the deleted lines. A segment that keeps all its batches is then copied by column.
+	hidden *segment.Hidden
 }
 
 // list comes first, and chooses the batches to keep. drop may be nil. It returns the entries of all of them, kept or not.
@@ -70,7 +72,7 @@ func (r *rewrite) writePiece() error {
 		pause = r.pause
 	}
 	maxLines, last := r.pieceLines(), r.left[len(r.left)-1]
-	tables, err := segment.Reload(r.old.source, r.left, maxLines, s.unerased(last), s.untilClosed(pause))
+	tables, err := r.read(maxLines, s.untilClosed(pause))
 	if err != nil {
 		return s.readFailed(r.old, err)
 	}
@@ -86,7 +88,7 @@ func (r *rewrite) writePiece() error {
 		return err
 	})
 	if err != nil {
-		return err
+		return s.writeFailed(err, r.old)
 	}
 	var read segment.Info
 	for _, t := range tables[:written] {
@@ -101,6 +103,16 @@ func (r *rewrite) writePiece() error {
 	bytes, err := piece.handle.Size()
 	r.bytes += bytes
 	return err
+}
+
+// read returns the lines of the next piece, with the deleted ones erased.
+func (r *rewrite) read(maxLines int64, pause query.Pause) ([]segment.Source, error) {
+	if r.hidden != nil && len(r.left) == r.old.info.Batches() && !r.old.unmergeable.Load() {
+		if whole, err := r.hidden.Erased(r.old.source, pause); whole != nil || err != nil {
+			return []segment.Source{whole}, err
+		}
+	}
+	return segment.Reload(r.old.source, r.left, maxLines, r.store.unerased(r.left[len(r.left)-1]), pause)
 }
 
 func (r *rewrite) abandon() {

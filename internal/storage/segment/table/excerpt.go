@@ -41,7 +41,7 @@ type excerpt struct {
 	sources []columnSource
 }
 
-// columnSource is a column of the whole, and those of its entries that the excerpt has.
+// columnSource is a column of the whole, and those of its entries that are kept.
 type columnSource struct {
 	column  int
 	entries rowset.Set
@@ -119,6 +119,17 @@ func (s columnSource) each(whole Cursor, visit func(values []string)) {
 	})
 }
 
+// newCodes returns the new code for each code of the whole that is kept, and for 0. It reuses the memory of an earlier result.
+func (s columnSource) newCodes(whole Cursor, earlier []uint32) []uint32 {
+	entries := whole.Columns()[s.column].Entries
+	recoded, code := slices.Grow(earlier[:0], entries+1)[:entries+1], uint32(0)
+	for entry := range s.entries.All {
+		code++
+		recoded[entry+1] = code
+	}
+	return recoded
+}
+
 func (e *excerpt) sumUpBatches() {
 	var shares Shares
 	for i, b := range e.batches {
@@ -161,13 +172,7 @@ func (c *excerptCursor) Entries(column int, visit func(values []string)) {
 
 func (c *excerptCursor) AllCodes(column int, room []uint32) []uint32 {
 	source := c.of.sources[column]
-	entries := c.whole.Columns()[source.column].Entries
-	c.recoded = slices.Grow(c.recoded[:0], entries+1)[:entries+1] // Only the first item, and those that are set here, are read.
-	code := uint32(0)
-	for entry := range source.entries.All {
-		code++
-		c.recoded[entry+1] = code
-	}
+	c.recoded = source.newCodes(c.whole, c.recoded)
 	codes, out := c.whole.AllCodes(source.column, c.room), room[:0]
 	for some := range slices.Chunk(c.of.rows, rowsAtOnce) {
 		c.whole.Meter().Spend(len(some))

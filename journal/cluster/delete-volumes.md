@@ -62,10 +62,10 @@ No cluster was given 40,000 deletes.
 
 | what | result | goal |
 | --- | --- | --- |
-| the main job with 40,992 deletes, 400 of which took a line of this store, in turn with none | 1.2% and 4.4% more, in two runs of 30 and 100 rounds. The second run's profile has about 1% in hiding rows | 3%: **met by the profile and by one run, and missed by the other** |
+| the main job with 40,992 deletes, 400 of which took a line of this store, in turn with none | 1.2% and 4.4% more, in two runs of 30 and 100 rounds. The second run's profile has about 1% in hiding rows | 3%: met by one run, and missed by the other. [Settled later](#the-two-goals-settled) |
 | a new batch, against all those | about 1 µs | |
 | a batch of 6 lines from before all those, as in a restore | 27 ms with a sieve for each rule; 0.7 to 1.5 ms with an index of the words that rules need | |
-| erasing 10,000 values, with every segment rewritten | 2.47 merges at first. Then 1.98, in one run on 4 minutes of lines in place of 6: 1.7 µs a line to match and 26 to rewrite, against 14 to merge | 2: **at the line, with no margin** |
+| erasing 10,000 values, with every segment rewritten | 2.47 merges at first. Then 1.98, in one run on 4 minutes of lines in place of 6: 1.7 µs a line to match and 26 to rewrite, against 14 to merge | 2: at the line. [Missed at size, and then met](#the-two-goals-settled) |
 | archiving `container` lines, once each batch has a tombstone (`BenchmarkArchiving`, one run) | 5.4 µs a line, against 6.8 before the delete | no dearer: met |
 | the map after 40,000 deletes, in a test of the list alone | 85 entries, 3.2 KB | |
 | a node's memory, by calculation | 4 bytes for each delete and each listed batch: 3.4 MB at 20 batches a delete. Up to about 40 recent records are held whole | |
@@ -76,10 +76,32 @@ Archiving had been dear because any batch with a tombstone went through a memory
 
 We first put a set of the batch's words before the sieve, and expected that to be enough for a restore. But merely visiting 41,000 rules took 650 ns for each, in misses of the cache. Only the index, which visits none in vain, helped.
 
+## The two goals, settled
+
+These are CPU times of a process on one core of a busy AMD EPYC, which has no counter of instructions. Each run draws other deletes. A store has 8 minutes of `mixed` lines in 5 segments, or 35 minutes in 25.
+
+**The main job is met.** `BenchmarkManyDeletes` runs each query with and without 40,992 deletes, in a random order, so drift falls on both alike.
+Three runs of 300 rounds on 8 minutes took 0.4%, 1.0% and 0.6% more, and one of 200 rounds on 35 minutes took 0.04% more. The earlier runs were shorter, on a smaller store.
+Both sides read the same erased segments, so this is the cost of hiding rows and of holding the records. It is one store's work, and leaves out the network and the gateway.
+
+**The erasure was missed, and is now met.** The 1.98 did not hold for segments of 300,000 lines. Reading them back into memory tables took more than writing the new segment did.
+So an erasure now writes from `table.Erased`, a view of the old segment's columns. It zeroes the deleted rows' codes, drops the values that only they had, and gives them the tombstone's field as a rare one. The writer then does what it does in any merge.
+
+| `BenchmarkEraseValues`, in merges | line by line | by column |
+| --- | --- | --- |
+| 8 minutes, three runs of each in turn | 2.54, 2.78, 2.25 | 1.26, 1.34, 1.23 |
+| the rewrite alone in those runs, µs a line | 15.9, 17.0, 15.2 | 7.9, 8.4, 7.9 |
+| 35 minutes, one run of each | 3.10 | 1.20 |
+
+A merge took 6.7 to 7.8 µs a line in the six runs. The dearest new run is 1.55 of the cheapest merge.
+
+- An erasure now takes the memory of a merge of one segment, which was not measured. A dataset's share of a segment's bytes falls by an average line for each erased one, where it was counted anew.
+- The old way remains for a segment that loses whole batches, has an old format, is over a merge's limits, or has failed in a merge.
+- The first version left damage unreported if only the writing met it, since all reading had come before that. `TestAnErasureReportsTheDamageThatItMeets` fails without the check that a merge makes.
+- `TestErasingByColumnGivesWhatErasingEachBatchDoes` compares the two ways on random segments, with receipts and earlier tombstones, and requires that no dictionary keeps an unused value.
+
 ## What stands in the way
 
-- **An erasure decodes every line of a segment, and builds the segment anew.** Reading the lines back was a third of its time, the memory table a tenth, and writing two fifths. An excerpt by column would skip the first two,
-  but it takes whole batches, and 10,000 customers have a line in nearly every batch. It needs an excerpt that blanks single rows.
 - **Each delete is still a pass over every segment,** and a rewrite of those that have a line. A hundred separate deletes a day cost a hundred passes, so the manual says to use one file.
 - **Rules that were never applied to a segment run one by one.** That meets a disk that returns after thousands of deletes. Applying 41,000 to this store took 92 s, and 175 s before the index of words. Its replica answers slowly or not at all until it has caught up.
 - **Control calls deletes erased only when every node has caught up with all of them at once.** At five deletes a second, its count stood still through 82 of them, and moved once they paused. Whether the disks lag too was not measured.

@@ -58,7 +58,8 @@ func (e *erased) addColumn(c Cursor, column int, room []uint32) {
 			source.entries.Add(int(code - 1))
 		}
 	}
-	if about.Entries = source.entries.Count(); about.Rows > 0 || column == Rare {
+	about.Entries = source.entries.Count()
+	if about.Rows > 0 || column == Rare {
 		e.columns, e.sources = append(e.columns, about), append(e.sources, source)
 	}
 }

@@ -40,11 +40,12 @@ var (
 
 // Refusal is a remote's answer to a question that it finds wrong or forbidden. Its other gateways would say the same.
 type Refusal struct {
-	Status int // 400 or 403
-	Text   string
+	Cluster string
+	Status  int // 400 or 403
+	Text    string
 }
 
-func (r *Refusal) Error() string { return "the cluster refused: " + r.Text }
+func (r *Refusal) Error() string { return "the cluster " + r.Cluster + " refused: " + r.Text }
 
 // exchange posts body to a gateway, or probes it if that is nil. It returns the body of a reply with the status 200.
 // Callers who may not see the settings see its errors, so they have no address.
@@ -104,7 +105,7 @@ func (l *link) send(ctx context.Context, g *gateway, method, path string, body [
 	if resp.StatusCode != http.StatusOK {
 		defer resp.Body.Close()
 		text, _ := l.readBody(resp.Body, maxRefusalBytes) // The status says enough.
-		return nil, refusal(resp.StatusCode, text)
+		return nil, l.refusal(resp.StatusCode, text)
 	}
 	return resp, nil
 }
@@ -145,12 +146,12 @@ func failure(err error) error {
 	return fmt.Errorf("the cluster cannot be reached: %s", tame(err.Error()))
 }
 
-func refusal(status int, body []byte) error {
+func (l *link) refusal(status int, body []byte) error {
 	var said api.Error
 	if json.Unmarshal(body, &said) != nil || said.Error == "" {
 		said.Error = fmt.Sprintf("HTTP %d", status)
 	} else if status == http.StatusBadRequest || status == http.StatusForbidden {
-		return &Refusal{Status: status, Text: tame(said.Error)}
+		return &Refusal{Cluster: l.name, Status: status, Text: tame(said.Error)}
 	}
 	switch status {
 	case http.StatusTooManyRequests:

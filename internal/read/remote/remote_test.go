@@ -176,11 +176,11 @@ func TestAFailureIsGivenInWordsWithNoAddress(t *testing.T) {
 		return func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(reply.Encode()) }
 	}
 	for want, handler := range map[string]http.HandlerFunc{
-		"is busy":         failing(429, "{}"),
-		"refused: no  [1": failing(403, `{"error":"no \u001b[1m"}`),
-		"token_file":      failing(401, `{"error":"revoked"}`),
-		"from 0.7.0":      failing(404, `{"error":"not served"}`),
-		"HTTP 307":        http.RedirectHandler(elsewhere.URL+msg.SourcePath, http.StatusTemporaryRedirect).ServeHTTP,
+		"is busy":            failing(429, "{}"),
+		"us refused: no  [1": failing(403, `{"error":"no \u001b[1m"}`),
+		"token_file":         failing(401, `{"error":"revoked"}`),
+		"from 0.7.0":         failing(404, `{"error":"not served"}`),
+		"HTTP 307":           http.RedirectHandler(elsewhere.URL+msg.SourcePath, http.StatusTemporaryRedirect).ServeHTTP,
 		"more than it may": func(w http.ResponseWriter, _ *http.Request) {
 			for err := error(nil); err == nil; {
 				_, err = w.Write(make([]byte, 1<<16))

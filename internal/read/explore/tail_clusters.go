@@ -158,6 +158,10 @@ func (u *unionTail) take(r partRound) error {
 		p.trouble, p.behind = r.err.Error(), false
 		return nil
 	}
+	if r.summary != nil {
+		p.doubts = slices.DeleteFunc(r.summary.Missing, func(m api.Missing) bool { return !m.Doubt })
+		return nil
+	}
 	if _, err := u.call.Write(r.lines); err != nil {
 		return err
 	}
@@ -173,8 +177,8 @@ func (u *unionTail) take(r partRound) error {
 	return nil
 }
 
-// verdict names the shards that cannot be followed at the moment, and if asked, those that have had a gap in this connection.
-func (u *unionTail) verdict(withGaps bool) api.Summary {
+// verdict names the shards that cannot be followed at the moment, and at the end, those that are in doubt or have had a gap in this connection.
+func (u *unionTail) verdict(atEnd bool) api.Summary {
 	var missing []api.Missing
 	troubles := map[string]string{}
 	for _, p := range u.parts {
@@ -183,9 +187,15 @@ func (u *unionTail) verdict(withGaps bool) api.Summary {
 		for _, m := range p.missing {
 			missing = append(missing, api.Missing{Cluster: cluster, Shard: m.Shard, Reason: m.Reason})
 		}
+		if !atEnd {
+			continue
+		}
 		for shard, reason := range p.gapped {
-			if withGaps {
-				missing = append(missing, api.Missing{Cluster: cluster, Shard: shard, Reason: reason})
+			missing = append(missing, api.Missing{Cluster: cluster, Shard: shard, Reason: reason})
+		}
+		for _, m := range p.doubts {
+			if m.Cluster = cluster; cluster != "" { // This cluster's are in any verdict.
+				missing = append(missing, m)
 			}
 		}
 	}

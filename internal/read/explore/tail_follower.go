@@ -47,9 +47,11 @@ type tailPart struct {
 	behind  bool
 	// gapped has the reason for each shard's first gap in this connection.
 	gapped map[int]string
+	// doubts are from its latest summary, since no checkpoint has them.
+	doubts []api.Missing
 }
 
-// partRound is the lines of one cluster up to a checkpoint, or else an error.
+// partRound is the lines of one cluster up to a checkpoint, or else the summary of a connection, or an error.
 type partRound struct {
 	part *tailPart
 	api.Checkpoint
@@ -58,6 +60,7 @@ type partRound struct {
 	lines    []byte
 	count    int64
 	datasets []string
+	summary  *api.Summary
 	err      error
 }
 
@@ -171,7 +174,7 @@ func (s *partStream) take(record []byte) error {
 	switch err := json.Unmarshal(record, &trailer); {
 	case err == nil && trailer.Summary != nil:
 		s.ended = true
-		return nil
+		return s.hand(s.ctx, partRound{summary: trailer.Summary, datasets: s.head.Datasets})
 	case err != nil || trailer.Checkpoint == nil || !isPartCursor(cmp.Or(trailer.Checkpoint.Cursor, s.place.cursor)):
 		return errPartBroke
 	case !s.heard():

@@ -186,3 +186,34 @@ func TestATailShowsEachLineOfEachClusterOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestATailEndsPartialWhileAClusterIsInDoubt(t *testing.T) {
+	t.Parallel()
+	eu, us := clustertest.Start(t, clustertest.Options{InMemory: true, Shards: 1}), clustertest.Start(t, clustertest.Options{InMemory: true, Shards: 1})
+	archive := "file://" + t.TempDir()
+	eu.Apply(fmt.Sprintf("archive: {url: %q}", archive))
+	save(eu, "default", "archived")
+	run := func(c *clustertest.Cluster, args ...string) { c.Run(args...).MustSucceed(t, args) }
+	run(eu, "admin", "flush")
+	run(us, "admin", "recover", archive, "--yes")
+	eu.SetRemote("eu", "us", us)
+	us.SetRemote("us", "eu", eu)
+
+	endsLacking := func(c *clustertest.Cluster, want string) {
+		t.Helper()
+		clustertest.Eventually(t, "a tail's summary", func() error {
+			var got []string
+			for _, m := range ask(t, c.URL(), "/api/v1/tail", with(nil, "cluster", "*", "timeout", "1s")).summary().Missing {
+				got = append(got, fmt.Sprintf("%s/%d doubt=%v", m.Cluster, m.Shard, m.Doubt))
+			}
+			if strings.Join(got, " ") != want {
+				return fmt.Errorf("it lacks %q, want %q", got, want)
+			}
+			return nil
+		})
+	}
+	endsLacking(us, "/0 doubt=true")
+	endsLacking(eu, "us/0 doubt=true")
+	run(us, "admin", "acknowledge", "--yes")
+	endsLacking(eu, "")
+}

@@ -343,6 +343,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A pair in a pushed line's text splits its stream's series](fixed/bug-logql-series-split-by-other-labels.md)
 - [LogQL reads `__tenant_id__` as an absent label](fixed/bug-logql-tenant-label-is-ignored.md)
 - [A selector misses a line whose JSON repeats a label such as `log` or `severity`](fixed/bug-loki-label-merges-with-member.md)
+- [LogQL's `X-Scope-OrgID` does not narrow a remote, if this cluster has only `default`](fixed/bug-loki-tenant-ignored-in-remote.md)
 - [One confirmation from a newer epoch holds up a write that two others have confirmed](fixed/bug-lone-newer-confirmation-blocks-a-write.md)
 - [A lone slow search is refused as busy on an idle cluster](fixed/bug-lone-search-is-called-busy.md)
 - [A restart of a shard's only member strands it, though it holds every line](fixed/bug-lone-survivor-restarts.md)
@@ -829,6 +830,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An Elasticsearch client that discovers nodes stops sending](fixed/bug-sniffing-finds-no-node.md)
 - [Slow readers of sorted lines kill a gateway](fixed/bug-sorted-searches-bury-the-merger.md)
 - [Files with right checksums were taken for damage, or changed before they were refused](fixed/bug-sound-bytes-called-damage.md)
+- [A tail ends as complete while a remote has an unacknowledged loss](fixed/bug-spanning-tail-drops-doubt.md)
 - [One value's spellings are split, or two values joined](fixed/bug-spellings-split-or-joined.md)
 - [A cut that spreads link by link makes control drop healthy replicas](fixed/bug-spreading-cut-drops-healthy.md)
 - [While the controller's zone is cut off link by link, one gateway can refuse writes](fixed/bug-spreading-cut-stops-a-gateways-writes.md)

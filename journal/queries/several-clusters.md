@@ -72,3 +72,25 @@ Several open rounds over disjoint ranges should cure both, and were not tried. L
 
 `search/span_test.go` holds three clusters to the naive evaluator, and gives them equal keys. `span_faults_test.go` has a remote that is cut off, busy, flooding or stalling, on a fake clock, and counts round trips.
 Six planted bugs, in ties, gaps and stopping exports, each failed one of them. `testing/spanning` compares two real clusters with one that holds all their lines.
+
+## What an independent tester found
+
+The tester ran up to three real clusters on loopback, beside one that held all their 77,000 lines.
+
+| tried | outcome |
+| --- | --- |
+| About 1,500 drawn reads of 11 kinds, and 20 of LogQL, against that one cluster | They agreed, but for which line is a pattern's sample |
+| A remote that is cut off, silent, paused, short of shards, of 0.6.0, half upgraded, or without its archive | Each read was partial, and named it. A cluster with two names was refused |
+| 191 reads of several rounds, over a link that was cut six times a second | The 96 that were complete were right, and the rest were partial |
+| Exports across cuts and pauses, tails across cuts and a restart, and pages through equal keys | No line was lost or repeated |
+| Seven kinds of token against a secure remote, the audits, alert rules, saved searches, the terminal, the tools and the page | As the manual says, but a remote's 403 did not say which remote |
+| 1,200 clients with `cluster=*`, on two clusters that name each other and share 10 cores with them | 37% complete and right, 18% with a busy cluster named, and 44% refused |
+| A remote with an unacknowledged loss | Searches and sums were partial, but [a tail was not](../bugs/fixed/bug-spanning-tail-drops-doubt.md) |
+| LogQL with a tenant | [The header was ignored](../bugs/fixed/bug-loki-tenant-ignored-in-remote.md) if the asker had only `default` |
+
+Both bugs lay where a fact about this cluster stood in for one about all of them. These were left as they are:
+
+- A relative range goes by the asker's clock. If a remote's senders are 10 minutes off, the last 5 minutes have none of their new lines, and the answer is complete.
+- A search's cursor knows a remote by its name, so it goes on if another cluster takes over the URL.
+- `cluster=*` with a `dataset` gets 403 if any remote's token may not read that name, even if only this cluster has it.
+- The `earlier` and `later` of the agents' `context` name an ID and no cluster. If a cut falls between copies of one line, the next call has all the copies.

@@ -62,7 +62,8 @@ func (r *request) open() (err error) {
 	}
 	known := r.settings()
 	r.stream, r.datasets = known.StreamLabels(), r.Form["dataset"]
-	if tenants := r.Header.Get("X-Scope-OrgID"); tenants != "" && known.HasOtherDatasets() {
+	tenants := r.Header.Get("X-Scope-OrgID")
+	if tenants != "" && (known.HasOtherDatasets() || r.searches.ChoosesRemote(r.Context(), r.Form["cluster"])) {
 		if r.datasets != nil { // A proxy may have set the header, to keep its client to one tenant.
 			return errors.New("give either X-Scope-OrgID or the parameter dataset, and not both")
 		}

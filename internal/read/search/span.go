@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -64,6 +65,13 @@ func (c *Call) chooseClusters(known settings.Set) error {
 		c.Datasets, c.Shards = "", 0
 	}
 	return nil
+}
+
+// ChoosesRemote reports whether the values of a caller's parameter cluster name another cluster.
+func (s *Service) ChoosesRemote(ctx context.Context, lists []string) bool {
+	clusters := s.cluster.Map().Settings.Clusters()
+	chosen, _ := clusters.Choose(s.config.Access(ctx), lists...) // The call itself is refused.
+	return slices.ContainsFunc(chosen, func(name string) bool { return name != clusters.Name() })
 }
 
 // refuseRemotes returns the error for a question that cannot span clusters, or nil if the call has no remote.

@@ -194,7 +194,8 @@ func (u *unionTail) verdict(atEnd bool) api.Summary {
 			missing = append(missing, api.Missing{Cluster: cluster, Shard: shard, Reason: reason})
 		}
 		for _, m := range p.doubts {
-			if m.Cluster = cluster; cluster != "" { // This cluster's are in any verdict.
+			if cluster != "" { // This cluster's are in any verdict.
+				m.Cluster = cluster
 				missing = append(missing, m)
 			}
 		}

@@ -33,6 +33,9 @@ attempts against 1.13, which did not pay for a second rule.
 Hedging once 97% of shards were heard, not 98%, changed nothing that the model could show.
 
 On 9 real processes, with one group at `--stall 1:600ms`, a shard got 1.14 attempts over 464 counts.
+On a starved machine some hedges win by chance, and each refund buys another. Five runs of about 160 counts had 24 to 31 hedges, of which
+1 to 7 won, and so 23 to 27 that lost. Two other runs gave 1.27 and 1.36 attempts, with no record of the wins. The test with real processes
+therefore leaves out hedges that won. The model's test counts them all.
 
 ## Limits of the rule
 

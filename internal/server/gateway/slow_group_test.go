@@ -42,7 +42,12 @@ func TestASlowGroupIsSparedHedgesAndNamedByStatus(t *testing.T) {
 					return
 				}
 				searches.Add(1)
-				attempts.Add(int64(len(count.Summary.Stats.Shards[0].Attempts)))
+				for _, a := range count.Summary.Stats.Shards[0].Attempts {
+					// A hedge that wins is refunded. All replicas stall alike, so one wins only if the machine has held the first up.
+					if !a.Hedge || a.Outcome != api.Answered {
+						attempts.Add(1)
+					}
+				}
 			}
 		})
 	}
@@ -55,6 +60,6 @@ func TestASlowGroupIsSparedHedgesAndNamedByStatus(t *testing.T) {
 	close(stop)
 	running.Wait()
 	if each := float64(attempts.Load()) / float64(searches.Load()); each > 1.25 {
-		t.Errorf("a shard of the slow group got %.2f attempts a search", each)
+		t.Errorf("a shard of the slow group got %.2f attempts a search, besides hedges that won", each)
 	}
 }

@@ -112,7 +112,7 @@ var mutants = []mutant{
 	plant("a reply that was replaced stays in the packed sum", "read/sum/dictionaries.go",
 		"\tif u.replaced {", "\tif false {"),
 	plant("a later page forgets a gap", "read/search/search.go",
-		"&& at.hasGap(shard) {", "&& false {"),
+		"&& at.hasGap(source)", "&& false"),
 	plant("a count drops a diverted batch whose home falls silent", "read/diverted/settle.go",
 		"l.shards[b.home].reply = nil\n", "l.shards[b.home].reply = nil\nfor i := range l.shards { l.shards[i].apart = nil }\n"),
 	plant("a new gateway trusts its own clock", "read/search/params.go",

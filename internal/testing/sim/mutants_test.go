@@ -84,7 +84,7 @@ func passes(seed uint64) (ok bool) {
 
 func TestEveryMutantStillApplies(t *testing.T) {
 	for _, m := range slices.Concat(mutants, pairMutants) {
-		m.apply(t)
+		t.Run(m.name, func(t *testing.T) { m.apply(t) })
 	}
 }
 

@@ -113,6 +113,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [The link to a remote cluster](queries/links-to-remotes.md)
 - [What people see of several clusters](queries/several-clusters-for-people.md)
 - [How a cluster answers another](queries/answering-another-cluster.md)
+- [Testing tails that span clusters](queries/testing-spanning-tails.md)
 - [A line's template is its own, and the gateway folds templates into patterns](queries/patterns.md)
 - [A plan on the wire](queries/query-plan.md)
 - [Stages that finish a question](queries/stages.md)

@@ -54,9 +54,9 @@ A byte for the cluster in each place would have needed a different start for eac
 | **One stream from each cluster** | Built: `explore/tail_clusters.go`. The remote's shared polls serve it |
 
 A cluster that cannot be reached at the start has no cursor, so its place is the time when the tail began. It is later rewound to then, which can show a few seconds of earlier lines, but loses none without a gap.
-The trap is a remote that is only slow. It would begin at its own end, after the first checkpoint had promised its lines. So a first attempt that takes over 2 s is dropped, and the next rewinds.
+The trap is a remote that is only slow. It would begin at its own end, after the first checkpoint had promised its lines. So a first attempt that takes over 1 s is dropped, and the next rewinds.
 
-A remote knows only what the caller could read when the stream began. The asker therefore chooses the clusters again before it shows each round, and ends the connection if the choice has changed.
+A remote knows only what the caller could read when the stream began. The asker therefore chooses the clusters again before each round that moves a place, and ends the connection if the choice has changed.
 
 ## Tests
 

@@ -39,7 +39,7 @@ const (
 
 var (
 	errCursor      = errors.New("cursor is not that of a tail's checkpoint: it may have been cut short")
-	errCursorOther = errors.New("cursor belongs to another tail: send it with the same q, dataset and cluster")
+	errCursorOther = errors.New("cursor belongs to another tail: send it with the same q, dataset and cluster, or start a new tail if your clusters have changed")
 )
 
 func bitIf(set bool, bit uint64) uint64 {
@@ -114,6 +114,9 @@ func (p *progress) cursor(query string) string {
 }
 
 func parseCursor(text, query string) (*progress, error) {
+	if isUnionCursor(text) {
+		return nil, errCursorOther
+	}
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	end := len(b) - crc32.Size
 	if err != nil || end < 0 || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {

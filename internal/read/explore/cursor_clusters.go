@@ -37,15 +37,19 @@ func unionCursor(places []partPlace, subject string) string {
 	return text.String() + checksumOf(text.String())
 }
 
-func parseUnionCursor(text, subject string, clusters int) (places []partPlace, _ error) {
+func isUnionCursor(text string) bool {
 	end := strings.LastIndexByte(text, '.') + 1
-	if end == 0 && isPartCursor(text) {
+	return end > 0 && text[end:] == checksumOf(text[:end])
+}
+
+func parseUnionCursor(text, subject string, clusters int) (places []partPlace, _ error) {
+	if isPartCursor(text) {
 		return nil, errCursorOther
 	}
-	if end == 0 || text[end:] != checksumOf(text[:end]) {
+	if !isUnionCursor(text) {
 		return nil, errCursor
 	}
-	parts := strings.SplitN(text[:end-1], ".", clusters+1)
+	parts := strings.SplitN(text[:strings.LastIndexByte(text, '.')], ".", clusters+1)
 	if len(parts) != clusters+1 || parts[clusters] != checksumOf(subject) {
 		return nil, errCursorOther
 	}

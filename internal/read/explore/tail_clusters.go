@@ -146,9 +146,10 @@ func (u *unionTail) begin(ctx context.Context) error {
 	return u.writeCheckpoint()
 }
 
-// mayShow reports whether the caller may still read a round. A remote knows only what the caller could when its connection began.
+// mayShow reports whether a round is of the datasets that the caller reads now. A remote knows only those of when its connection began,
+// so even a round with no lines may have passed over some.
 func (u *unionTail) mayShow(r partRound) bool {
-	return len(r.lines) == 0 || u.call.ClustersStand(scatter.Budget{Arrival: fanout.Now(), Timeout: roundTimeout})
+	return len(r.lines) == 0 && r.place == r.part.place || u.call.ClustersStand(scatter.Budget{Arrival: fanout.Now(), Timeout: roundTimeout})
 }
 
 // take writes a round's lines, and moves its cluster's place past them.

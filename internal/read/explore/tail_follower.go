@@ -22,7 +22,8 @@ const (
 	// A part that has failed is started again after retryPart, and one in a cluster with none of the datasets after retryIdlePart.
 	retryPart, retryIdlePart = 250 * time.Millisecond, 5 * time.Second
 	// firstPatience is how long the first checkpoint waits for a part. One that is later must rewind to when the tail began.
-	firstPatience = 2 * time.Second
+	// A part skips what is saved until it begins, so it gets little longer than a shard does.
+	firstPatience = roundTimeout + 100*time.Millisecond
 	// maxPartRoundBytes is several times the most that a tail sends between two checkpoints.
 	maxPartRoundBytes = 32 << 20
 )

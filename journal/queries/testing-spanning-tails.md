@@ -24,6 +24,7 @@ The readers hung up at random, changed gateways, stalled for 4 s, rewound, or be
 | 50 s, 16 faults | 7,545 | 12 | 0 |
 | 45 s, 17 faults | 6,710 | 12 | one reader skipped 10, by the second fault above |
 | 30 s of flood, 11 faults | 313,600 | 8 | 0, but see below |
+| 50 s, 18 faults, after the fixes | 8,440 | 28 | 0 |
 
 A cluster of 3 shards also asked one of 300. A tail caught up on 300,000 lines in 2.5 s, against 2.3 s at the remote itself, and showed no deleted line.
 The 10,000 leading counts of 22,364 values were exact, and so was the context of a remote's lines.

@@ -22,6 +22,8 @@ const formerIntakeLife = 30 * 24 * time.Hour
 type FormerIntake struct {
 	// Until is a time by which every such request had been sent, in Unix nanoseconds.
 	Until int64 `json:"until"`
+	// Unchanged says that the cluster had never had rules or a second dataset, and has since run a release that saves receipts.
+	Unchanged bool `json:"unchanged,omitempty"`
 	// Rules has each list that was not empty, newest first.
 	Rules [][]rules.Rule `json:"rules,omitempty"`
 	// Names is an encoded set, of the datasets and the roles.

@@ -7,11 +7,11 @@ import "github.com/shardlight/shardlight/internal/model/settings"
 func WithUpgrade(s settings.Set, from, to ClusterVersion, now int64) settings.Set {
 	if from < VersionFormerIntake && to >= VersionFormerIntake {
 		if _, _, restored := s.FormerIntake(); !restored {
-			until := now
+			former := s.AsFormerIntake(now)
 			if from >= VersionReceipts {
-				until = s.ReceiptsSince(now)
+				former.Until, former.Unchanged = s.ReceiptsSince(now), s.RuleHistory().Secret == "" && len(s.Rules()) == 0 && !s.HasOtherDatasets()
 			}
-			s = s.WithFormerIntake(s.AsFormerIntake(until), now)
+			s = s.WithFormerIntake(former, now)
 		}
 		return s.WithIntakeChange(now)
 	} else if from >= VersionReceipts && to > from {

@@ -43,6 +43,7 @@ func formerRulesOf(all settings.Set, version shardmap.ClusterVersion) *formerRul
 		ended = all.LastIntakeChange()
 		former = all.AsFormerIntake(ended.At)
 	}
+	ended.At = min(ended.At, former.Until) // An earlier change's survey rules out the lines since then.
 	f := &formerRules{FormerIntake: former, ended: ended, directions: former.Directions()}
 	for _, list := range append(slices.Clip(former.Rules), nil) {
 		if program, err := rules.Compile(list); err == nil { // The others are beyond this release, and their fates cannot be known.
@@ -63,9 +64,15 @@ func (s *Service) unreceiptedPlan(ctx context.Context, book *rulebook, p piece, 
 	if s.config.Receipts.AreNewerThan(ended, records) {
 		return nil, nil
 	}
-	destinations := former.destinationsOf(p.job, to)
+	destinations, programs := former.destinationsOf(p.job, to), append(slices.Clip(former.programs), book.present)
+	if former.Unchanged {
+		if book.present == nil && len(destinations) == 1 { // It makes the batches of any first try.
+			return nil, nil
+		}
+		programs = []*rules.Program{nil}
+	}
 	for _, then := range destinations {
-		for d := range book.distinctDivisions(append(slices.Clip(former.programs), book.present), p.as(then), p.lots) {
+		for d := range book.distinctDivisions(programs, p.as(then), p.lots) {
 			traces, err := s.config.Receipts.Trace(ctx, d.request, ended)
 			switch {
 			case err != nil:
@@ -79,7 +86,7 @@ func (s *Service) unreceiptedPlan(ctx context.Context, book *rulebook, p piece, 
 		}
 	}
 	// The rules of its time may be forgotten, or this release may read a line otherwise. With no key, a request is meant to outlast a delete.
-	for i := 0; i < len(destinations) && p.keyed && p.name == (pieceName{}); i++ {
+	for i := 0; i < len(destinations) && !former.Unchanged && p.keyed && p.name == (pieceName{}); i++ {
 		if deleted, err := s.config.Receipts.IsDeletedInAnyParts(ctx, book.concealed(p.as(destinations[i])), ended); deleted || err != nil {
 			return nil, cmp.Or(err, errMayUndoDelete)
 		}

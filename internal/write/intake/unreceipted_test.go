@@ -252,3 +252,43 @@ func TestFirstTriesAreLookedForOnlyWhereTheyCanBe(t *testing.T) {
 		})
 	}
 }
+
+func TestARequestThatWouldHaveHadAReceiptIsNotLookedFor(t *testing.T) {
+	for _, settings := range []string{"", dropsNoise} {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.setVersion(shardmap.VersionGentleCopies)
+			if settings != "" {
+				w.change(settings)
+			}
+			time.Sleep(time.Hour)
+			r.body = `{"time":"` + time.Now().Format(time.RFC3339) + `","message":"paid"}`
+			r.send(w.gateways[0])
+			time.Sleep(time.Minute)
+			w.setVersion(shardmap.SupportedClusterVersion)
+			time.Sleep(time.Minute)
+			r.header.Set("Idempotency-Key", "another")
+			if r.send(w.gateways[0]); w.gateways[0].searches.Load() > 0 || w.linesIn(line.DefaultDataset) != 2 {
+				t.Errorf("with the settings %q, it is looked for %d times, and %q are stored", settings, w.gateways[0].searches.Load(), w.messages())
+			}
+		})
+	}
+}
+
+func TestARetryFromBeforeReceiptsCrossesAClustersFirstChange(t *testing.T) {
+	for _, first := range []string{"", idleRules, dropsNoise, tenantsOwnDataset} {
+		inShards(t, 2, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.setVersion(shardmap.VersionListedGateways)
+			r.send(w.gateways[0])
+			time.Sleep(time.Minute)
+			w.setVersion(shardmap.VersionGentleCopies)
+			w.setVersion(shardmap.SupportedClusterVersion)
+			if former, _, _ := w.latest.Settings.FormerIntake(); !former.Unchanged {
+				t.Fatal("the test needs a cluster that has had no change")
+			}
+			if first != "" {
+				w.change(first)
+			}
+			w.expectRetryAddsNothing(r, first)
+		})
+	}
+}

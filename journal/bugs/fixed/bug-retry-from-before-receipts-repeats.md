@@ -41,7 +41,12 @@ Six nodes in three zones then took keyed backlogs of 500 lines a request, with o
 | the same, with the archive away | 3.1 ms | held |
 | beside a shard that has lost two replicas | saved, since its lines were newer than the last change | held |
 
-The rows that say held are why the 7 days no longer run from the upgrade where the settings show an earlier end.
+So the search is now narrower. Besides the earlier end, the survey of that last change rules out later lines. A cluster that never had rules or a second dataset asks nothing until it gets some, and then only for the division by none.
+Such a cluster, just upgraded from 0.6.0, took 3.6 to 4.1 ms of CPU a request, and saved the cold backlog in 3.7 ms with the archive away.
+
+The last row stays held, and we first blamed this fix for it. But every upgrade counts as a change, so an older line needs the shards that may have its *receipt*.
+The fault tool's round (seed 536828757, `pair/away`, `--upgrade-from` 0.6.0) kills a zone and a node within seconds of the upgrade, while some lines still come late.
+It had 545 writes refused before this fix, 544 with it, and 532 with the narrower search, in one run each. [The guarantees](../../../docs/guarantees.md) allow that, and the tool's judge does not.
 
 **Options.**
 

@@ -33,9 +33,10 @@ attempts against 1.13, which did not pay for a second rule.
 Hedging once 97% of shards were heard, not 98%, changed nothing that the model could show.
 
 On 9 real processes, with one group at `--stall 1:600ms`, a shard got 1.14 attempts over 464 counts.
-On a starved machine some hedges win by chance, and each refund buys another. Five runs of about 160 counts had 24 to 31 hedges, of which
-1 to 7 won, and so 23 to 27 that lost. Two other runs gave 1.27 and 1.36 attempts, with no record of the wins. The test with real processes
-therefore leaves out hedges that won. The model's test counts them all.
+
+On a busy machine that test sometimes gave 1.27 to 1.36. We first blamed hedges that win by chance, but only 0 to 7 did in 160 counts.
+Its eight callers asked the same question, so [equal calls](equal-calls.md) shared one run, and each reported that run's hedges as its own.
+With a query for each caller, twelve runs on a starved machine gave 1.16 to 1.20. Hedges that lost were an eighth of the counts and about five more, as the account allows.
 
 ## Limits of the rule
 

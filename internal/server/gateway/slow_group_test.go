@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -28,7 +29,8 @@ func TestASlowGroupIsSparedHedgesAndNamedByStatus(t *testing.T) {
 	var searches, attempts atomic.Int64
 	var running sync.WaitGroup
 	stop := make(chan struct{})
-	for range 8 {
+	for i := range 8 {
+		query := fmt.Sprint("word", i) // Equal searches would share one run, and each would report its hedges.
 		running.Go(func() {
 			for {
 				select {
@@ -36,18 +38,13 @@ func TestASlowGroupIsSparedHedgesAndNamedByStatus(t *testing.T) {
 					return
 				default:
 				}
-				count, err := c.Client().Count(t.Context(), client.CountRequest{Timeout: 10 * time.Second, Trace: true})
+				count, err := c.Client().Count(t.Context(), client.CountRequest{Query: query, Timeout: 10 * time.Second, Trace: true})
 				if err != nil {
 					t.Error(err)
 					return
 				}
 				searches.Add(1)
-				for _, a := range count.Summary.Stats.Shards[0].Attempts {
-					// A hedge that wins is refunded. All replicas stall alike, so one wins only if the machine has held the first up.
-					if !a.Hedge || a.Outcome != api.Answered {
-						attempts.Add(1)
-					}
-				}
+				attempts.Add(int64(len(count.Summary.Stats.Shards[0].Attempts)))
 			}
 		})
 	}
@@ -60,6 +57,6 @@ func TestASlowGroupIsSparedHedgesAndNamedByStatus(t *testing.T) {
 	close(stop)
 	running.Wait()
 	if each := float64(attempts.Load()) / float64(searches.Load()); each > 1.25 {
-		t.Errorf("a shard of the slow group got %.2f attempts a search, besides hedges that won", each)
+		t.Errorf("a shard of the slow group got %.2f attempts a search", each)
 	}
 }

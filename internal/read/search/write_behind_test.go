@@ -11,10 +11,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/httpcoding"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 )
+
+// unpack has a decoder of its own. One from httpcoding's pool has a channel, which may be that of another test's bubble.
+func unpack(body io.Reader) ([]byte, error) {
+	decoder, _ := zstd.NewReader(body, zstd.WithDecoderConcurrency(1)) // fails only on a bad option
+	defer decoder.Close()
+	return io.ReadAll(decoder)
+}
 
 // flushCounter counts the flushes of a reply.
 type flushCounter struct {
@@ -37,8 +46,7 @@ func TestALongExportIsNotFlushedAfterEachBuffer(t *testing.T) {
 
 		response := reply.Result()
 		defer response.Body.Close()
-		httpcoding.Decompress(response)
-		body, err := io.ReadAll(response.Body)
+		body, err := unpack(response.Body)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -107,8 +115,7 @@ func TestAnOverviewsSumsDoNotWaitForItsLinesToBeCompressed(t *testing.T) {
 
 		response := reply.Result()
 		defer response.Body.Close()
-		httpcoding.Decompress(response)
-		body, err := io.ReadAll(response.Body)
+		body, err := unpack(response.Body)
 		page, ended := bytes.CutSuffix(body, []byte("sums\n"))
 		if err != nil || !ended || len(page) < 2*outputBytes {
 			t.Fatalf("%d bytes, ended %t, and %v", len(page), ended, err)

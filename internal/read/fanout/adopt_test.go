@@ -44,9 +44,14 @@ func routesOf(c *Cluster) string {
 func TestAGatewayThatFollowedTheMapsRoutesAsANewOneWould(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := tangledMap(9)
+		addSpare := func() { // It is in no shard, but it shifts the sectors.
+			name := fmt.Sprint("spare", len(m.Nodes))
+			m.Nodes = append(m.Nodes, shardmap.Node{ID: shardmap.NodeID(len(m.Nodes) + 1), Name: name, Address: name, Zone: "0"})
+		}
+		addSpare()
 		c := clusterOn(m)
 		defer c.Close()
-		for range 6 {
+		for range 10 {
 			m = m.Clone()
 			m.Version++
 			i, name := rapid.IntRange(0, 8).Draw(t, "entry"), fmt.Sprint("v", m.Version)
@@ -59,7 +64,16 @@ func TestAGatewayThatFollowedTheMapsRoutesAsANewOneWould(t *testing.T) {
 				func() { s.Members = slices.Clip(s.Members[:2]) },
 				func() { s.Retired = []shardmap.NodeID{n.ID} },
 				func() { s.Leaving = n.ID },
+				func() { s.Members, s.Leaving = tangledMap(9).Shards[i%2].Members, 0 },
+				func() { m.Shards = append(m.Shards, *s) },
+				addSpare,
+				func() { m.Nodes[len(m.Nodes)-1].State = shardmap.Removed },
+				func() { n.Address = "" },
+				func() { m.Cluster = name },
 			}).Draw(t, "change")()
+			if rapid.IntRange(0, 3).Draw(t, "skip") == 3 {
+				continue
+			}
 			c.adopt(m)
 			fresh := clusterOn(m)
 			got, want := routesOf(c), routesOf(fresh)

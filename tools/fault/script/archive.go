@@ -56,7 +56,8 @@ func (d *Director) archiveDir() string {
 const withHot = "{retention: off, hot: 12s}"
 
 func (d *Director) applyArchive(dir, dataset string) {
-	text := fmt.Sprintf("archive: {url: %q, durable: true}\ndatasets: {default: %s}", "file://"+dir, dataset)
+	d.await(d.readStatus)
+	text := fmt.Sprintf("archive: {url: %q, durable: true}\n%s", "file://"+dir, datasetsSection(d.otherDatasets(), "default: "+dataset))
 	d.insist("apply", api.AdminRequest{Settings: text, Confirm: true})
 }
 

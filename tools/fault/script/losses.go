@@ -147,17 +147,9 @@ func (d *Director) restoreAfter(befall func() (lost *history.Period)) {
 // restoreTaken is restoreAfter, with a backup that take makes.
 func (d *Director) restoreTaken(take func(dir string) history.Period, befall func() (lost *history.Period)) {
 	d.await(d.readStatus)
-	var others []string
-	for _, dataset := range d.status.Datasets {
-		if dataset.Name != "default" {
-			others = append(others, dataset.Name)
-		}
-	}
+	others := d.otherDatasets()
 	setDatasets := func(added ...string) {
-		for _, name := range others {
-			added = append(added, name+": {}")
-		}
-		d.insist("apply", api.AdminRequest{Settings: "datasets: {" + strings.Join(added, ", ") + "}", Confirm: true})
+		d.insist("apply", api.AdminRequest{Settings: datasetsSection(others, added...), Confirm: true})
 	}
 	d.t.AskOnly(append([]string{"default"}, others...)...)
 	defer d.t.AskOnly()

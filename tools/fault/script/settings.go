@@ -48,13 +48,26 @@ type settingsChange struct {
 
 func (d *Director) newSettingsChange() *settingsChange {
 	name := fmt.Sprint("change", d.t.Now().Milliseconds())
-	c := &settingsChange{Director: d, name: name, from: name + "-from", to: name + "-to"}
+	return &settingsChange{Director: d, name: name, from: name + "-from", to: name + "-to", others: d.otherDatasets()}
+}
+
+// otherDatasets names those that the last status had beside the default one.
+func (d *Director) otherDatasets() (names []string) {
 	for _, dataset := range d.status.Datasets {
 		if dataset.Name != "default" {
-			c.others = append(c.others, dataset.Name+": {}")
+			names = append(names, dataset.Name)
 		}
 	}
-	return c
+	return names
+}
+
+// datasetsSection has some entries, and keeps the named datasets. Leaving one out would delete the lines of an earlier scene.
+func datasetsSection(kept []string, entries ...string) string {
+	var all []string
+	for _, name := range kept {
+		all = append(all, name+": {}")
+	}
+	return "datasets: {" + strings.Join(append(all, entries...), ", ") + "}"
 }
 
 func (d *Director) changeSettingsBeside(what harm, victims members) {
@@ -100,11 +113,11 @@ func (d *Director) changeSettingsBeside(what harm, victims members) {
 }
 
 func (c *settingsChange) undo() {
-	c.insist("apply", api.AdminRequest{Settings: "roles: {}\nrules: []\ndatasets: {" + strings.Join(c.others, ", ") + "}", Confirm: true})
+	c.insist("apply", api.AdminRequest{Settings: "roles: {}\nrules: []\n" + datasetsSection(c.others), Confirm: true})
 }
 
 func (c *settingsChange) apply(allowed, rule string, datasets ...string) {
-	text := fmt.Sprintf("roles: {%s: {read: [%s], write: [%[2]s]}}\nrules: [%s]\ndatasets: {%s}", c.name, allowed, rule, strings.Join(slices.Concat(c.others, datasets), ", "))
+	text := fmt.Sprintf("roles: {%s: {read: [%s], write: [%[2]s]}}\nrules: [%s]\n%s", c.name, allowed, rule, datasetsSection(c.others, datasets...))
 	c.insist("apply", api.AdminRequest{Settings: text, Confirm: true})
 	c.note("  applied %q", text)
 }

@@ -110,3 +110,6 @@ Needing four answers mended all of twelve seeds, but left a robbed pair excused 
 | 450: served | 262, 307, 436 | 306, 304, 346 |
 
 Those cores were 2 to 8% idle under both rules, since nodes that share cores take up each other's slack, and other work moved the capacity by half. So this decides nothing. It needs a machine for each node.
+
+An independent test had twelve nodes on four crowded cores, and a zone dead. It offered 60 jobs a second, and for ten seconds 720, of which 257 were served. No admitted job was partial, and from 2 s after the rush all were complete at the calm median.
+0.6.0 did the same, and served 420, but its nodes got 2.1 cores against 1.5. So that compares nothing. At 1,500 a second, beside other tests, 12% of jobs passed the client's deadline with no answer.

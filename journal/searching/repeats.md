@@ -90,3 +90,9 @@ We planted six bugs in a working copy, and it caught each within 12 batches: a t
 | Sending equal questions to one gateway | [not built](equal-calls.md). By estimate it spares a fifth of the fan-outs, but those have under a tenth of the search |
 
 Admission prices a repeat at the mean of its kind, like a new question. That is right on the whole, but refusing a repeat frees less than admission expects.
+
+## An independent test
+
+Three broad queries were asked as pages, charts and counts over 5, 15 and 30 minutes, and narrowed by words in three scripts, phrases, negations, alternatives and datasets.
+Between the questions came writes, seals at 5,000 lines, 16 deletes and another dataset's retention. All 2,556 answers equalled a model's. Roles were not tried.
+The lines had 255 hosts, and a field that one of them lacked. A segment has at most 32,768 streams, so their codes never reach the bound of two bytes.

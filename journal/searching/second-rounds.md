@@ -93,3 +93,12 @@ A query whose matches are a few large batches, long ago, still takes two rounds:
 If each sent its batch whole, a query with one such batch on every shard would move over 10 MB.
 
 We also profiled a gateway with 477 shallow shards, at 41 µs for a job and shard. It is still [flat](gateway-costs.md). Expanding lines is a tenth, and passing over the frames that begin beyond the cut-off might save half of that. It was not built.
+
+## An independent test
+
+It found no wrong answer. Two members of a shard were paused or killed under twelve writers, which diverted 245 batches. All 2,755 counts during that were within their bounds, and 488 later answers equalled a model's, through eight deletes.
+Fault rounds that rolled from 7ca0bd1d and from 0.6.0 had 11,902 answers. The second broke `available` beside a zone and a node, for a retry's sake and not a notice's.
+
+We also put 450 batches of 450 long, alike lines on 300 shards, and ended the range just after them. Every page that was served was right. With 48 pages at once the gateway peaked at 288 and 310 MB, against 397 and 500 in 0.6.0, but a page moved 1.6 MB in place of 0.5.
+The new gateway refused some pages as busy in two bursts of nine, one of them while it was paused, and 0.6.0 refused none. We did not find out why.
+Replies are expanded before the merge trims them, so those that wait in a search's inbox are in no account. Pausing the gateway did not make that show, but three nodes cannot answer all at once as a fleet can.

@@ -34,6 +34,11 @@ The first four rounds are of 43da2a81, the last is of eda718db, and the others a
 `lasting/two-full-disks` does not suit a cluster of this size, and was not played. The last round broke no rule, but the tool failed it, since it merged no segment.
 The rounds had 4.4 million relayed requests, 92,058 hedges and races, 3,506 shared answers, 59,061 appeals to arbiters and 2,191 diverted batches.
 
+Two more rounds ran alone on the 12 cores, at 721a8b79 and a load under 30. They broke no rule, had no late answer, and are not in the totals:
+
+- Seed 677061724 played `pause/two-nodes,delete/node,delete/storm,delete/old-disk,delete/calm` with `--small-segments --shards 12 --lines 2000`, and had 1,668 answers. It too merged no segment, which the tool calls a failure.
+- Seed 331816167 played `overload-ingest-gateways`, and had 4,442 answers. Offered three times its capacity, the cluster served 94% of that capacity.
+
 ## The final rounds
 
 They repeat overload, a loss of power, a zone and a node, changes of settings, deletes, the archive, a remote cluster and both upgrades, on the release's last commit. They have yet to be run.
@@ -54,9 +59,9 @@ Names in code are the rules of [the guarantees](../../docs/guarantees.md#what-ho
 | `named` | held | 15,852 partial and 7,670 busy answers |
 | `exact`, now that homes are told of diverted batches | held | 19,503 counts with one right total, 9,980 statistics, and 2,191 diverted batches |
 | `tail` | held | 206,295 lines, and 75 announced gaps |
-| `deleted`, through restores, old disks and the archive | held | five scenes, and the middle of each upgrade. Only one later scene had erasing by column |
+| `deleted`, through restores, old disks and the archive | held | five scenes, and the middle of each upgrade. Five later scenes had erasing by column |
 | `current` | held | five scenes, each after an upgrade |
-| `protocol`, `sound`, `recovers` | held | no crash, and healthy within 7.6 s of each fault. Memory was not measured |
+| `protocol`, `sound`, `recovers` | held | no crash, and healthy within 7.6 s of each fault. At most 516 MiB a member in the overload of ingest |
 | `available` | **broken** in one round | 33,789 answers had to be complete during a fault, and were. See [the heavier round](#the-heavier-round) |
 | `deadline` | **broken** | 80 of 124,546, all with a timeout under 2 s, and 73 of them in the two heaviest rounds |
 | one caller's flood gets no other refused | held | one flood of 20 s. Each of the last check's floods had a refusal |
@@ -70,7 +75,7 @@ Names in code are the rules of [the guarantees](../../docs/guarantees.md#what-ho
 | clusters: a tail spans them, and resumes at any gateway | held, on [small clusters](#two-small-clusters) | 11,305 lines, each once |
 | clusters: the default is this one; two may name each other; one with two names is refused; a line cannot forge its cluster; a delete stays in its cluster, and says so | held, on small clusters | one question each |
 | clusters: roles, 403, audit, replaced token files; patterns, alerts, LogQL and the page across them | not checked | their own tests cover them |
-| `swift`, published speeds, and three times capacity | not checked | they need a quiet machine |
+| `swift`, published speeds, and searches at three times capacity | not checked | they need a quiet machine |
 | the upgrade from 0.5.0; recovery of a whole cluster from the archive; S3; very large deletes | not checked | |
 | alerts, patterns, context, Loki's API, the query language, parsing, shippers, `ship`, sign-in, the page | not checked | their own tests cover them |
 

@@ -252,4 +252,6 @@ A calm job is 4 times its limit. With a zone down the fleet serves 395 jobs a se
 1. A model says that [admission by lasting queues](../searching/passing-queues.md) turns the idle quarter into jobs. Does it, on the full fleet with a zone down? The cause is the longest of hundreds of queues, so sixty nodes would not show it. Gateways with the old rule take turns on the same nodes.
 2. What do the outage mix, second rounds and acknowledgements come to now, and where do slow acknowledgements wait?
 
+3. Do [cheaper maps](../cluster/two-thousand-nodes.md) keep 2,013 nodes complete through a zone's loss? If not, are their machines short of processors or of disk?
+
 A rehearsal on sixteen machines tests the scripts first.

@@ -125,3 +125,18 @@ A node then takes 2,500 lines a second, and was measured at 9,600 in a bulk load
 ## When `--nodes` stops waiting
 
 With `--nodes N`, once 99% of the nodes have joined, control waits only 15 seconds for the next.
+
+## 2,013 processes again, with cheaper maps
+
+`134d830d` ran as before, on other hosts, once. It formed in 21 s, counted from the start of the first gateway.
+
+| | jobs | complete | p50, p99 ms |
+| --- | --- | --- | --- |
+| calm | 290 | 100% | 95, 479 |
+| the first 10 s of the loss | 93 | **81%** (52 before) | 164 |
+| the next 50 s | 507 | 100% (97 before) | 114, 652 |
+
+None of 4,895 checked answers was wrong. All 18 misses came 3 to 6 s after the kill, when control shrinks every shard: 6 were partial and 12 refused. So the goal is still missed, for three seconds.
+
+Two survivors' kernels were sampled. From 2 to 5 s after the kill they were 19 and 27% idle, against 40 and 73% before it, and waited for their disks under 1% of the time. So the disk was a wrong guess.
+Each node used about 27 CPU-ms a second then, against 3 or 4 before. With 61 nodes on 8 cores that may fill a machine for a moment, and would be nothing to a node with a machine of its own. We have not run 2,000 machines.

@@ -255,3 +255,67 @@ A calm job is 4 times its limit. With a zone down the fleet serves 395 jobs a se
 3. Do [cheaper maps](../cluster/two-thousand-nodes.md) keep 2,013 nodes complete through a zone's loss? If not, are their machines short of processors or of disk?
 
 A rehearsal on sixteen machines tests the scripts first.
+
+### The full fleet
+
+`43da2a81` ran on 477 nodes, as above, for 370 core-hours. These hosts stole 4 to 7% of the mean machine's time, against 2 to 3% for 0.6.0, and their round trip was a little shorter. The run cannot separate the hosts from the changes.
+
+| | calm, 50/s: typical | slowest 1% | 300/s: typical | slowest 1% | a zone down, 50/s: typical | a zone down, 500/s: typical |
+| --- | --- | --- | --- | --- | --- | --- |
+| **the job took** (0.6.0) | **51** (46) | **178** (98) | **91** (93) | **678** (416) | **67** (52) | **230** (237) |
+| **the limit** | **11** | **11** | **11** | **11** | **11** | **11** |
+| jobs complete | 100% | | 99.97% | | 100% | 99.98% (81) |
+| *asking the shards:* half had answered | 15 | 48 | 28 | 146 | 17 | 70 |
+| 90% had | 24 | 71 | 41 | 208 | 27 | 91 |
+| the last had | 41 | 116 | 77 | 391 | 57 | 217 |
+| **the long tail** | **17** (16) | **45** (30) | **36** (35) | **183** (272) | **30** (19) | **126** (119) |
+| *asking again* | 0 | 5 | 1 | 18 | 1 | 1 |
+| *merging, writing, and reaching the client* | 10 | 61 | 14 | 334 | 10 | 13 |
+| waiting for a train, which the times above include | 0 | 0 | 3 | 5 | 0 | 21 |
+| the first 90%: computing | 1.3 | 3.2 | 1.0 | 6.2 | 1.6 | 0.9 |
+| on disk, or off the processor in mid-turn | 0.2 | 0 | 0.5 | 3.6 | 0.4 | 0.3 |
+| sending: the gateway's encoding, the network and the relay | 10 | 39 | 16 | 49 | 11 | 24 |
+| waiting: for the relay's bundle | 0.9 | 0.9 | 2.2 | 2.2 | 0.9 | 6.4 |
+| for the peer's barrier | 1.6 | 1.6 | 2.4 | 2.3 | 2.0 | 1.5 |
+| for other jobs | 0.3 | 0.5 | 1.5 | 3.8 | 0.7 | 13 |
+| the last shard: a fault, and the wait to hedge | 15 | 68 | 31 | 94 | 19 | 54 |
+| more work: its CPU | 2.7 | 6.9 | 2.5 | 18 | 3.3 | 2.0 |
+| a slower machine: work beyond its CPU | 0.7 | 1.8 | 4.0 | 86 | 3.2 | 2.3 |
+| waiting for other jobs | 0.6 | 0.6 | 14 | 72 | 3.4 | 110 |
+| waiting for its peer | 8.9 | 1.5 | 5.8 | 4.0 | 13 | 1.1 |
+| node machines, % of the time: computing | 13 | | 26 | | 14 | 43 |
+| in the node's system calls | 5 | | 13 | | 5 | 7 |
+| sending: the tunnels and the rest of the kernel | 5 | | 12 | | 5 | 10 |
+| on disk | 1 | | 2 | | 1 | 1 |
+| stolen by the host | 6 | | 6 | | 6 | 6 |
+| idle | 70 | | 41 | | 69 | 33 |
+| the 5% of machines most often last: their share of last answers | 36% | | 29% | | 54% | 63% |
+| their time stolen; idle | 15; 58 | | 15; 28 | | 19; 52 | 29; 12 |
+
+The calm column and the last are each the later, and better, of two stretches. [Scale](../../docs/scale.md) has every phase, and the check of the answers.
+
+| jobs completed a second | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| all zones up, in a rush (of 1,200, and of 1,500) | 637 | 911 |
+| a zone down, offered 500 | 395 | 502 and 493, which was nearly all |
+| a zone down, offered 1,000 of the outage mix | 406 | 617 |
+
+**Admission explains little of that.** Each searching machine also ran a gateway with `passingRoom` at 0, which admits by the longest queue as 0.6.0 did, and has every other change. The jobs went to each set in turn.
+
+| a zone down, offered 500: complete; p50, p99 ms | by lasting queues | by the longest |
+| --- | --- | --- |
+| the first turn | 99.15%; 329, 1,375 | 92.4%; 230, over 2,000 |
+| the second turn | 99.98%; 230, 599 | 100%; 212, 532 |
+
+So the new rule turned refusals into waits in the one turn that had any, and changed nothing in the other. That is what the model predicts, on the evidence of one pair of turns.
+But the old rule also served nearly 500 here, where 0.6.0 served 395. A job took a typical shard 0.9 ms of CPU, against 1.2 then, and the node's changes explain a few percent of that at most.
+Fewer second rounds may explain some more. **The rest is probably these hosts' faster processors, so the figures do not show that 0.7.0 is a quarter faster.**
+
+### What stands in the way at 0.7.0
+
+1. **Robbed machines set the p99 and the limit with a zone down.** At 500 a second the mean machine is a third idle, while the 5% that give two thirds of the last answers lose 30% of their time to their hosts. A typical job waits 110 ms in their queues. [No choice between two survivors helps](../searching/passing-queues.md) when both are slow, so 300 ms needs cheaper jobs or steadier machines.
+2. **A new question's cost.** [Repeats are a third of the outage mix's CPU](../searching/repeats.md), so no cache can reach 1,000 a second, and [the node's profile is flat](../storage/two-shards-one-cache.md).
+3. **The slowest jobs at 300 a second spend half of their time in the gateway and beyond it,** 264 ms of that between the gateway and the client. The searching machines' own pauses are the suspect.
+4. **Slow acknowledgements are mostly not the nodes'.** The report now divides them. In the three stretches with a p99 over 1.5 s, the sender was late or preparing for half to three quarters of the time, and the nodes took 25 to 134 ms. With a node away, the slowest 1% were requests of five times the usual size, which spent 110 to 200 ms in the gateway and 100 to 150 on the nodes.
+5. **Second rounds for diverted batches** are gone when calm, but reach 6 to 8% of jobs at 500 a second with a zone down. Those for more lines stay at 6 to 9%.
+6. **A gateway peaked at 2.7 GB,** against 1.7, under a larger rush. [Replies that wait to be merged](../searching/second-rounds.md#an-independent-test) are in no account, and a first round now brings more.

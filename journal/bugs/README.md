@@ -18,7 +18,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two recoveries of control from one old map can give two nodes one ID](open/bug-second-recovery-reuses-an-id.md)
 - [`ship` reports the loss of an empty log under logrotate's `renamecopy`](open/bug-ship-reports-loss-of-copied-empty-log.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](open/bug-tail-skips-beside-wrong-clock.md)
-- [After an upgrade, keyed writes of older lines are refused beside a zone and a node](open/bug-upgrade-refuses-old-lines-beside-a-lone-replica.md)
 
 ## Cannot be fixed
 

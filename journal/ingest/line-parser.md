@@ -156,3 +156,10 @@ event is sent when the next begins, or after a second of silence.
 - Lines of different containers or streams never join, nor do lines that a runtime stamped over a second apart, except in an indented object.
 
 Blank lines inside an event stay in it. Where no newline follows, a carriage return ends a line too.
+
+## Rare cases that the manual leaves out
+
+- A time behind several words, as in `myapp 1.2 (built DATE)`, dates only its own line and stack trace, and not the lines that follow.
+- Kubernetes' own JSON records are `info` if they have a verbosity `v`, and otherwise `error`.
+- Docker's syslog driver is recognised only by its default tag. With another tag, its level for stdout or stderr does not count as a default.
+- The time at which a collector or a container runtime saw a line wins over a member `date`, or a date that follows a word, unless they are within a minute.

@@ -56,3 +56,9 @@ Loki's route gains because a wrong guess came to light. The test that lines allo
 ## Examples that the manual leaves out
 
 An OTLP resource's `service.name` wins over an attribute `service`. The kubelet's errors are `error`, though journald gave them the priority 6. A level is stored without its colours. An export from Shardlight keeps its own fields.
+
+## Rare cases that the manual leaves out
+
+| case | outcome |
+|---|---|
+| A Loki label and a JSON member share a name such as `log` or `severity` | The field is an array of both, and LogQL sees the label |

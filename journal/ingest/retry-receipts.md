@@ -77,3 +77,10 @@ The chunks of a large request each wait for their own receipt. They hold at leas
 
 - If a retry's dataset was removed and has been added again, its lines go there, unless an earlier retry has placed them elsewhere.
 - Lines that a rule dropped in the first try meet the present rules as a second request. That is why they sort apart from the first try's other lines among equal timestamps.
+
+## Rare cases that the manual leaves out
+
+| case | outcome |
+|---|---|
+| Times lie from 1 ms before a whole second to 10 ms after it, or a log has a line in nearly every millisecond | They do not count as precise |
+| A retry stores lines that a rule first dropped | Among equal timestamps, they sort apart from the first try's lines |

@@ -45,3 +45,11 @@ A line with no doubt takes the old path. The marks are found in the pass that al
 ## What remains
 
 Routes miss members that are over 32 deep, past 4 MiB, or far into a line in pieces. A mask with a `match` takes some partial lines that it need not.
+
+## Rare cases that the manual leaves out
+
+| case | outcome |
+|---|---|
+| A line has both `NAME` and `NAME_2` | `NAME_2` counts as a second value, except for `level_2`, or if the `match` names both fields |
+| JSON members are past the limits on fields | Rules still see 4 MiB of them, nested up to 32 deep |
+| A removal applies to a line in pieces | Later pieces are masked whole if the value starts after the first 64 KiB and may run past its piece, or if `ship` is older than 0.6.0. A copy of the value without its name is found only in a piece that sees the field |

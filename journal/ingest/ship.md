@@ -90,3 +90,22 @@ On 8 cores of a quiet 32-core AMD EPYC, with lines of about 250 bytes, at commit
 
 Following one log at 300 lines a second takes 0.43% of a core (0.41 to 0.55), and at most 31 MB
 (29 to 31). Most of that is pages of the binary.
+
+## Rare cases that the manual leaves out
+
+| case | outcome |
+|---|---|
+| A tar archive that you name starts with a log that `ship` has seen | It counts as a rotation of that log. Logs that were joined, as by `cat`, count as the first of them |
+| UTF-8 is appended to a UTF-16 file | `ship` stops there and exits 1 |
+| Rotated files have the same text, or compression changes their modification times | Lines with equal timestamps can lose their order across those files |
+| A log is copied to another directory, and the original stays | Its timestamps are distinctive only if one is finer than a millisecond, or they have eight different fractions of a second |
+| A log is deleted while a program writes it | `--follow` reads on, and exits 1 if stopped meanwhile. If it cannot see writers, it holds the file's disk space until the next log is written, or for an hour of silence |
+| A compressed pipe is interrupted | It resumes only if all its writers still run, and show in `/proc`. A tar or UTF-16 stream never resumes, nor does a run's second compressed stream |
+
+A log that was rotated into a tar archive makes every run exit 1, until you unpack it under a rotated name and move the archive away:
+
+```sh
+tar -xOf logs.tgz app.log > /var/log/app/app.log.1 && mv logs.tgz /srv/archives
+```
+
+When lines that are over a quota fill the outbox, all pipes count as one file.

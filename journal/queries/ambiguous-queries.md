@@ -42,3 +42,8 @@ The error gives the spelling to use, so the manual shows only examples.
 | `{"user":{"id":42}}`, or some members of a JSON object | `user.id:42`. For JSON inside a message, `'{"user":{"id":42}}'` |
 | `level:critical` after a stage that sets the level, or leaves only the stored one | that filter first, or `level:fatal` |
 | `where began!=ended` after a `stats` that has both columns | `math began - ended as d \| where d!=0`, or `began!="ended"` |
+
+## Rare cases that the manual leaves out
+
+- A pasted line with a `|` needs no quotes if a time comes before its first bar, or a sentence after it.
+- A rule, delete, alert or saved search that is already stored in an ambiguous form keeps its meaning.

@@ -85,7 +85,7 @@ For the rare ID, 83% of the nodes' time is matching the substring, once for each
 
 ## Explore at Grafana's size
 
-[The guide](../../docs/loki.md#speed) has the current figures, and the method is [below](#how-the-guides-figures-were-taken). The goal of 1.5 times the page is still missed for 1,000 lines and 900 steps. These are three alternating runs, and the later build also has other work on nodes:
+[The guide](../../docs/loki.md#speed) sums up the current figures, which are [below](#how-the-guides-figures-were-taken). The goal of 1.5 times the page is still missed for 1,000 lines and 900 steps. These are three alternating runs, and the later build also has other work on nodes:
 
 | filter | container, before | after | plain, before | after |
 | --- | --- | --- | --- | --- |
@@ -120,7 +120,32 @@ about 1.5 ms. The page avoids that by sizing its credit from its histogram. A ra
 
 Each range has the medians of three runs, on 1.8 million lines in 3 shards, just after a restart. Each node and the gateway had 2 cores of a busy AMD EPYC, which the client shared. Only the IDs were new queries.
 
+Grafana's Explore asks for a volume chart and 1,000 lines, or its `maxLines`. That took 2 to 15 ms. The table gives the time as a multiple of [our page's](../../docs/web.md) for 500 lines and 60 steps.
+
+| filter | 500 lines, 60 steps | 1,000 container lines, 900 steps | 1,000 plain lines, 900 steps |
+| --- | --- | --- | --- |
+| a service | 0.7 to 1.2 | 1.0 to 1.3 | 2.5 to 3.1 |
+| a level | 1.0 to 1.2 | 2.2 to 2.3 | 2.1 to 2.8 |
+| a common word | 0.9 to 1.4 | 1.6 to 1.9 | 1.5 to 1.9 |
+| a rare ID, beside our substring `*88-4123*` | 1.2 to 1.7 | 1.4 to 1.5 | 1.2 to 1.3 |
+| the same, beside our word `88-4123` | 3.8 to 5.7 | 3.4 to 5.0 | 3.8 to 5.0 |
+
+`|=` finds text inside a longer word, so the index of IDs cannot serve it.
+
+The commands were:
+
+```sh
+END=$(date +%s)
+go run ./tools/load backfill --url "$URL" --out records --seed 72 --epoch "$END" --rate 1000 --shape container --bad-clocks=false
+go test ./internal/read/loki -run none -bench Explore -benchtime 30x -gateway "$URL" -epoch "$END"
+```
+
 ## Details that the guide leaves out
 
 The tests use Grafana's calls, its grammar, and another Loki client. Mixed `and` and `or` get 400 because Loki's manual and its grammar read them differently.
 Of two parsed values the first counts, as in Loki. Where a line's pushed labels are not known, a bare parser makes no `NAME_extracted` if the line has that field too.
+
+## Rare differences from Loki
+
+- If a line's [text is not known](../../docs/loki.md#a-lines-text), or it predates release 0.3.2, the [stream's labels](../../docs/loki.md#labels) count as its pushed labels. A bare `json` or `logfmt` keeps its fields, and puts a different value in `NAME_extracted`.
+- A tail knows only the dotted field names of the 6 hours before it began. After its `limit` stored lines, it gives up to 1,000 with future timestamps.

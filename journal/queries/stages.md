@@ -84,3 +84,14 @@ A result whose unit is not known, as of bare numbers or of `took * 1000`, gets 4
 A name leads into an array only if the line has no field of that name. A JSON array of several elements is no number, and `rename` leaves the array as it is.
 
 `subquery_range` is for asking for a part of an earlier answer, such as one step, with that answer's range.
+
+## Rare cases that the manual leaves out
+
+| rare case | result |
+|---|---|
+| `math` has no answer, as on dividing by zero | The result is absent or `null` |
+| `json` or `logfmt` finds a `level` | It gets [the usual spelling](../../docs/ingest.md#names), and `level_original` keeps the word |
+| A name leads into an [array](../../docs/queries.md#values), as `errors.code` can | It gives the element, or a JSON array of several |
+| A `where`, `stats` or subquery would read a cut `values` list | 400 |
+| A second `stats` has `first`, `last`, `min(time)` or `max(time)` | 400 |
+| Every row of a `where` depends on comparing different kinds, such as a duration and a bare number | 400 |

@@ -448,3 +448,8 @@ It had 321 scenes and 4.8 million acknowledged lines, and found one wrong answer
 With every core busy, it also missed 43 deadlines in 30,362. Under one fault, 84 reads in 18,041 were not complete, and 2 writes in 61,753 failed. [Later runs](crowded-runs.md) traced such reads and deadlines to a lack of processors.
 
 `pause-builders` once got stuck at 10,000 lines a second, with three clusters on three cores: for 90 s no flush ended within the tool's 10 s. Alone on those cores, the same seed passed. [It lacked processors](crowded-runs.md#a-flush-that-did-not-end-for-90-s).
+
+## Scenes with conditions
+
+The `pair/*` scenes need `--nodes 9` or more. The scenes `archive-*`, `pairs-backup`, `*-builders`, `remote-*`, `sick-*` and `overload-*` run only if you name them, and the last two need a quiet machine.
+The `remote-*` scenes add a second cluster, 80 ms away, and `fault apart` times a search of two such clusters.

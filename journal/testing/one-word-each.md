@@ -32,3 +32,4 @@ Likewise a `peer` keeps seven booleans, most of which change at different events
 - **Bookmark:** how far a tail has passed in one replica's log.
 - **Debt:** a saved batch that a replica has been told of, and has yet to find.
 - **Legacy:** what a controller may not store, and so leaves in the other control members' memory for its successor.
+- **Broad:** said of a search with no small limit, such as an export. It yields to **narrow** ones.

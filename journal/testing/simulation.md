@@ -286,3 +286,7 @@ Its scenes include kills, pauses, losses of power, bad disks, network cuts, wron
 Agents' tools are checked too. `--nodes 36 --machines 18 --shards 36` brings in relays, races and trains.
 
 `internal/testing/limits` takes each stage to its limits. It bounds a thread's processor time between two pauses, at ten times the usual, to find work that has no meter.
+
+## Seeds that do not replay
+
+About a tenth of the seeds that retry across changes of settings need a few tries to replay.

@@ -47,7 +47,7 @@ It is one run, on 32 cores with a load average of 50 to 160, so the shares compl
 
 ## The mixes and the smaller tools, as of 0.6.0
 
-The manual gives these in short.
+The manual gives these in short. `SHARDLIGHT_REAL_LOGS` can replace `--real-logs`.
 
 Everything follows from `--seed`. A fifth of the `plain` and `container` messages have a character beyond ASCII, mostly in a name, a place or a unit. So do about a tenth of the `untidy` and `mixed` messages.
 [The journal](../testing/honest-generator.md) compares `mixed` with real logs.
@@ -93,9 +93,12 @@ GOMAXPROCS=2 go test ./internal/read/explore -run '^$' -bench 'Shard$/mixed' -be
 
 `-shard-seed` picks the queries, and `-shard-lines-seed` the lines. Add `-shard-spread 30` for the lines of one shard among 30. Their IDs hardly repeat, so segments are nearly twice as large.
 `-shard-receipts` stores a receipt for each batch, as requests with keys do. `-shard-outage` asks the outage mix, and `-shard-beside 30` measures a replica that gets one job in 30. With `-shard-live`, `-shard-diverted 20` diverts one new batch in 20.
+With `-shard-beside 1`, two shards share the cache, as when a zone is down. `-args -help` lists the other flags.
 Two builds that count alike print the same `digest`.
 
 To find queries that leave the quick paths, run `-bench Cliffs/mixed -benchtime 20x` instead. It makes 75 forms of query from random lines, and ranks the forms by cost.
 `-cliff-forms` picks some by name, and `-cliff-query` asks your own.
 
 The report says when half, 90% and the last of the shards had answered, what they waited for, and how busy the machines that answered last were.
+
+It also says why jobs asked a shard again, and where acknowledgements waited.

@@ -24,3 +24,12 @@ In a flood, more requests are refused at once and not held, so those senders tri
 Widening a stream's window on admission would cost least, but `net/http` has no way to do so.
 
 **Tests.** `TestTheWindowsOfManyGRPCConnectionsAreBounded` and `TestHeldHTTP2RequestsOfManyConnectionsAreBounded` in `internal/write/intake`, and `http2_limit_test.go` in `internal/cluster/member`.
+
+## The windows
+
+| HTTP/2 connections | a request's window | a connection's window |
+| --- | --- | --- |
+| the first 128 | 1 MiB | 2 MiB |
+| on the gRPC port, the first 32 | 256 KiB | 3.75 MiB |
+| the next 512 | 256 KiB | 512 KiB |
+| any more | 64 KiB | 128 KiB |

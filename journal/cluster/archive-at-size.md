@@ -121,3 +121,12 @@ The 400 days were 70,000 copies of one segment, with small indexes.
 | a replaced node answers in 2 minutes, however long the history | **Missed** past about 13 GB of hot lines a node, which it copies first. With 400 cold days it took 1 to 2 s, and 6 to 7 s with 0.8 GB of hot lines too. At that pace the 14 hot days of [the example](../../docs/capacity.md) take about 25 minutes, and one takes 2. Its peers answer meanwhile | 16 to 304; 5 to 57 MB |
 | a rare ID over 400 days takes 2 s and 50 requests | **Met:** 0.28 s, with empty caches. With the most indexes that a shard can have it would take 54 requests, a miss | 39; 34 MB |
 | the main job is within 10%, with 50 datasets, a role, and the archive on or its store down | On nodes of two cores with a directory, the median p99 of three runs rose 5 to 6% on plain lines: **met**. On container lines it rose 10 to 16% at 50 jobs a second, which is **missed** by about 1 ms, and 1 to 9% at 300. While a node builds segments, it is 1.3 to 2.5 times | none |
+
+## Details that the manual leaves out
+
+- Each shard's lines go to the store once, and a second replica checks them. Lines leave the nodes only once each node has read them back from the store.
+- A node's caches of cold lines take up to a twentieth of its disk. In memory they take a twenty-fourth of its memory limit or 512 MB, whichever is less.
+- A search for lines that needs more than its budget first reads 200 MB, or a tenth of its budget if that is more, and may stop there.
+- A full store can still erase text and drop expired segments, since the archive holds spare room of up to about 2.5 times its largest segment and index.
+- After a recovery, the nodes download the newest hour unasked. If you recover from another directory than the old cluster used, `hot` waits until you apply `durable: true`.
+- When the archive moves, `apply` refuses a copy from before the last lines went cold. It also refuses until the settings with no `hot` have reached every node with a replica, and every shard has recovered.

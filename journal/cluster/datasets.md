@@ -94,3 +94,11 @@ about half at each gateway. Every acknowledged line was found, and no request to
 - Rules that route lines will have to charge each part of a request to its own dataset.
 
 **Tests.** `TestDatasetsAreReadAndExpireApart` in `store`, `TestSeedsWithDatasets`, `TestGatewaysTogetherKeepToAQuota` in `control`, and `datasets_test.go` in `server/gateway`.
+
+## Details that the manual leaves out
+
+- A request that is sent again restarts its lines' age, but only while a retention is set. After a cut to under 16 hours, age can count from up to an hour before the retry.
+- Restored lines that share files with new lines expire with the new lines.
+- Time for which the whole cluster was off counts towards age only after once or twice the longest retention of any dataset. To catch up at once, check the clocks, set the retention `off`, and set it again.
+
+A dataset's saved-up quota falls to 10 seconds' worth when the quota or the controller changes.

@@ -66,3 +66,9 @@ What still depends on other datasets is in [Security](../../docs/security.md#wha
 ## Sign-ins from 0.3.0
 
 `admin sign-out` also ends all sign-ins from 0.3.0, which do not list the engineer's e-mail address, user name and subject.
+
+## Details that the manual leaves out
+
+- If you revoke a token's ID that is mistyped, or from before 0.3.2, the command revokes the ID as given, and exits 1.
+- If `member/signin.key` is missing or unreadable, the gateway accepts no sign-in. Members log any file that they cannot use. `credentials renew` makes a missing key.
+- An engineer's name is their e-mail address, unless the provider calls it unverified, or else their user name or subject. `sign-out` takes any of the three.

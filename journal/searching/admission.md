@@ -315,3 +315,7 @@ go test ./internal/read/admit -v -run 'Overload|Miss'
 go test ./internal/read/serve -run '^$' -bench Fleet -benchtime 1x
 go test ./internal/server/gateway -run '^$' -bench QuietSenders -benchtime 1x
 ```
+
+## Details that the manual leaves out
+
+A node [aims at a third of its memory limit](../../docs/capacity.md#memory). Near that aim, it shrinks its caches and slows senders sooner. With over 8 replicas for each GiB of the aim, it merges more.

@@ -142,3 +142,20 @@ These are three nodes of two cores, with 3.6 million container lines a shard, li
 | 2,000 a second | 580 are whole, or 92% of that, and none of 5,900 admitted is partial |
 | 50 a second, beside 20 exports that run flat out | a p99 of 47 and 53 ms, against 24 and 33 alone |
 | 50 a second, for 30 s and with no stalls, beside senders that replay a backlog flat out | all are whole, with a p99 of 58 ms, against 11 alone |
+
+## The scenes in brief
+
+```sh
+go run ./tools/fault run --out /tmp/fault --faults overload-NAME --nodes 4 --scenes 1
+```
+
+`NAME` is `search`, `ingest` or `burst`, followed by `-nodes` or `-gateways`. Each scene puts that role on one core, and offers it three times its capacity for 20 s.
+On a busy AMD EPYC, no [guarantee](../../docs/guarantees.md#what-holds) was broken, deadlines held to within 100 ms, and each member stayed under 1 GiB. The scenes served 62 to 158% of capacity, and three of the six **missed** the goal of 90%. The section above has each run.
+
+The next figures are single runs of [`load search`](../../docs/benchmarks.md), on three nodes of two cores with 3.6 million container lines a shard.
+
+| jobs offered a second | result |
+| --- | --- |
+| 2,000 | 580 a second are whole, and none is partial |
+| 50, beside 20 exports | a p99 of 47 to 53 ms, against 24 to 33 alone |
+| 50, beside senders that replay a backlog | all are whole, with a p99 of 58 ms, against 11 alone |

@@ -1,5 +1,7 @@
 # An independent check of the promises, before 0.7.0
 
+**Result of [the final rounds](#the-final-rounds).** No saved line was lost and no answer was wrong, in 31,071 acknowledgements, 128,330 answers and 126 faults. Eleven deadlines of under 2 s were missed, in the round of floods.
+
 **Result of the first pass.** On 36 nodes in three zones, no saved line was lost and no answer was wrong. That rests on 48,611 acknowledgements of 4.3 million lines, 124,546 answers and 218 faults.
 Two promises about time were broken on a crowded machine: 80 short deadlines were missed, and one round with a heavier load broke `available` 246 times, while another cluster was flooded on its cores. The checker wrote none of the features, and changed nothing in the judge.
 
@@ -41,12 +43,29 @@ Two more rounds ran alone on the 12 cores, at 721a8b79 and a load under 30. They
 
 ## The final rounds
 
-They repeat overload, a loss of power, a zone and a node, changes of settings, deletes, the archive, a remote cluster and both upgrades, on the release's last commit. They have yet to be run.
+They repeat overload, a loss of power, a zone and a node, changes of settings, deletes, the archive, a remote cluster and both upgrades, at 2aa333ed, after which only documents changed. The checker chose the rounds, and the seeds were drawn at random.
+Two clusters ran at a time, on 16 cores each. The load is the highest during the round.
 
 | seed | scenes and flags | faults | answers | late | unavailable | load |
 | --- | --- | --- | --- | --- | --- | --- |
+| 959130898 | `overload-one-caller,overload-with-faults,overload-one-caller,overload-search-gateways` | 5 | 94,827 | **11** | 0 | 47 |
+| 531396857 | `power-loss/node,power-loss/zone,power-loss/everything,power-loss/all-nodes,pair/rebuilt` `--real-disks --rebuild-after 15s` | 7 | 3,201 | 0 | 0 | 31 |
+| 160540714 | `cut/zone,pause/two-nodes,cut/two-nodes,pair/away,pair/lost-disk,pair/restart-alone,pair/delete,pair/cut-off-with-arbiter` | 18 | 8,556 | 0 | 0 | 35 |
+| 739451075 | `settings/cut-site,settings/pause-node,settings/quota-cut,delete/node` `--upgrade-from` the program of 7ca0bd1d | 38 | 3,709 | 0 | 0 | 42 |
+| 949761310 | `remote-cut,remote-cut-replies,remote-loss,remote-kill-gateway,remote-pause-node,remote-pause-gateways,remote-kill-nodes,remote-cut-and-own-node` | 9 | 3,167 | 0 | 0 | 47 |
+| 323471147 | `archive-node,archive-delete,archive-empty-disk,archive-away` | 5 | 4,574 | 0 | 0 | 33 |
+| 422421325 | `settings/pause-site,settings/cut-gateway,delete/storm,delete/old-disk,delete/restore` `--upgrade-from` that of 0.6.0 | 43 | 5,702 | 0 | 0 | 35 |
+| 221444957 | `overload-ingest-gateways` | 1 | 4,594 | 0 | 0 | 26 |
+
+The late replies were up to 312 ms late. The five that the tool printed came during one caller's flood, with timeouts of 20 or 100 ms, and the gateway said that it had taken 0 to 84 ms.
+So they probably waited for a processor outside the gateway's handler, on cores that 36 nodes and 256 clients shared. They stand as misses. Neither flood got the other caller refused.
+Offered three times its capacity of searches, the cluster served 167% of that capacity.
+
+No round here has a zone and a node away just after an upgrade, which [is known to refuse some writes](../bugs/open/bug-change-beside-missing-shard-stops-diverting.md#the-same-refusal-after-an-upgrade).
 
 ## The promises
+
+This table is of the first pass.
 
 Names in code are the rules of [the guarantees](../../docs/guarantees.md#what-holds). Every rule was applied in every round.
 

@@ -248,6 +248,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [What receipts and the new readings cost a search and a write](testing/costs-of-0.4.0.md)
 - [What a node gained in 0.5.0, and what it cost](testing/costs-of-0.5.0.md)
 - [What a node gained in 0.6.0, and what it cost](testing/costs-of-0.6.0.md)
+- [What a node gained in 0.7.0, and what it cost](testing/costs-of-0.7.0.md)
 - [An independent check of the promises, before 0.6.0](testing/promise-check.md)
 - [An independent check of the promises, before 0.7.0](testing/promise-check-0.7.0.md)
 - [Checking receipts with two models and the simulation](testing/checking-receipts.md)

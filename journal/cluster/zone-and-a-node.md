@@ -287,6 +287,23 @@ Polls and control's map do the same within a second. So the rules matter only wh
 
 The simulation's control never loses an epoch, and its leases are stand-ins. A control that has lost its state was only reasoned about: every step that could drop a term needs both members' reports in control's epoch, or outwaits the gateways.
 
+### 20,000 seeds at release 0.7.0
+
+Seeds 7300000 to 7319999 ran with `-pairs`: 491,728 faults, 2,474,430 acknowledged batches and 1,172,927 answers checked, in 173 simulated hours and 2.5 core-hours.
+No check found a wrong answer or a lost line, but five seeds failed to recover in time. They replay at `7e32072e`, with the command for the 15,000.
+
+| seeds | what failed | why | now |
+| --- | --- | --- | --- |
+| 7308188, 7319024 | Two members stayed lost | [The same flaw](../bugs/open/bug-charge-mixes-old-and-new-marks.md) as in 25000010647. A node got a second process 31 and 157 ms after a peer's emptied disk was proven. Its first process then charged that peer with a list of old and new marks | Open, and fails safe |
+| 7303347 | Both members of a pair stayed lost | The history broke its own limit. A bit was flipped on one member's disk, and 2 s later `emptyBesideAQuietProcess` emptied the other's. That plot asks only whether the first is proven, and a proof does not find a flipped bit. Two bad disks need `accept-loss` | The plot is wrong |
+| 7306872, 7317929 | A node with no substitute did not crash five times and rejoin within a minute | The script restarts it only after each commit, and control [defers](deferred-commit.md) the first two by 20 s. With a shrink after 3 s, the loop takes 70 s. Given longer, both seeds pass. Only 19 seeds had this scene | The check is wrong |
+
+[A patch](../rivals/two-slips-of-the-simulation.patch) has the plot scrub the disk first, and adds the two deferrals to the loop's minute. The last three seeds pass with it.
+It came after the code was frozen, and has run on no other seed.
+
+None of the causes is new since 0.6.0 (`a2edfb0d`): `replication/replica`, `cluster/placement`, the plot and the script are unchanged.
+All five seeds pass there, but that shows nothing. Gateways now send other messages, such as the notices of diverted batches, so a seed draws other faults.
+
 ## What is left
 
 | case | why |

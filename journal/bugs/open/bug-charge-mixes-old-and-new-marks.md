@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** the simulation, in one of 15,000 seeds [with a zone down](../../cluster/zone-and-a-node.md#the-simulation).
+**Found by** the simulation, in one of 15,000 seeds [with a zone down](../../cluster/zone-and-a-node.md#the-simulation), and later in two of 20,000.
 
 **How it shows.** A's disk is replaced, and made good. Soon afterwards B runs twice, or is put back with its memory. Both then count as lost, and the shard is missing until `accept-loss`, though it has every line.
 Soon is within 10 s, or while some gateway still has a mark of A's earlier disk. No answer is wrong.

@@ -33,6 +33,7 @@ CI had grown to 29 minutes again. We ran each stage once through `go test -exec`
 
 That is 11 minutes of 32 cores, before any test is compiled, and before the checks and the three minutes of pods, which run alone. We hoped for one waste that all clusters share, such as a slow start of the program, and found none.
 A start takes 0.2 CPU-seconds under the detector, and two backup tests' profile was the detector's own reads and writes, spread over all the code. So 15 minutes cannot be reached without testing less under the detector, and we left it.
+A whole run of 0.7.0 took 25 minutes, with the simulation running beside its first half.
 
 ## What the crowding showed
 

@@ -53,6 +53,21 @@ On mixed lines, the medians of the calm CPU (14.1 ms against 11.9) and of the p9
 
 [The runs for 0.6.0](costs-of-0.6.0.md), of 94cd9664 on another day and with other seeds, served 970 to 1,189 and 370 to 473 jobs a second.
 
+## The step of 800 again
+
+That step was then run twice in a row after the kill, on six more clusters of each build (0.7.0 at 7e32072e), two at a time. None of 9,970 sampled answers was wrong. The seeds are 9901, 9951, 9902, 9952, 9903 and 9953, in that order.
+
+| | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| the first 10 s: complete, % | 95.8, 92.7, 100, 100, 96.8, 96.3 | 100, 95.4, 97.8, 92.9, **76.3, 75.8** |
+| p50, ms | 36, 142, 19, 14, 134, 96 | 137, 36, 84, 125, 125, 125 |
+| CPU, ms | 1.59, 1.66, 1.42, 1.40, 1.58, 1.59 | 1.51, 1.57, 1.58, 1.68, **2.04, 2.04** |
+| the next 10 s: complete, % | 100, 100, 100, 100, 100, 97.6 | 100, 100, 100, 100, **77.2, 81.4** |
+| CPU, ms | 1.45, 1.47, 1.33, 1.35, 1.44, 1.58 | 1.47, 1.40, 1.42, 1.46, **2.04, 1.93** |
+| seconds that each run's CPUs waited for their host | 60, 8, 1 | 2, 2, 4 |
+
+The two clusters that ran together always moved together, which points to the machine. But 0.7.0 was worse in two runs of three, and its last was far worse with no wait for the host. **A loss is not ruled out.**
+
 ## The goals for a node
 
 Pairs are container lines, then mixed lines. The ranges include the crowded run. The other goals for a node were not run.

@@ -66,7 +66,17 @@ That step was then run twice in a row after the kill, on six more clusters of ea
 | CPU, ms | 1.45, 1.47, 1.33, 1.35, 1.44, 1.58 | 1.47, 1.40, 1.42, 1.46, **2.04, 1.93** |
 | seconds that each run's CPUs waited for their host | 60, 8, 1 | 2, 2, 4 |
 
-The two clusters that ran together always moved together, which points to the machine. But 0.7.0 was worse in two runs of three, and its last was far worse with no wait for the host. **A loss is not ruled out.**
+The two clusters that ran together always moved together, which points to the machine. But 0.7.0 was worse in two runs of three, and its last was far worse with no wait for the host.
+
+So we ran the same seeds once more, with 0.7.0 first in each pair, and 0.6.0's load tool. Every step of both builds was complete, and none of 5,005 sampled answers was wrong.
+
+| | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| the first 10 s: p50, ms | 22, 10, 11, 12, 10, 12 | 11, 12, 14, 11, 14, 35 |
+| CPU, ms | 1.37, 1.37, 1.43, 1.41, 1.33, 1.37 | 1.37, 1.40, 1.43, 1.38, 1.43, 1.54 |
+| the next 10 s: CPU, ms | 1.27, 1.31, 1.25, 1.30, 1.32, 1.30 | 1.28, 1.28, 1.35, 1.31, 1.38, 1.35 |
+
+The bad run did not come back with its seeds, so it was probably the machine's. **But 0.7.0's mean CPU is 3% higher in both steps,** with ranges that overlap. We did not find out whether that is real, or which change would cause it.
 
 ## The goals for a node
 
